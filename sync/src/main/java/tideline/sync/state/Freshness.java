@@ -3,18 +3,17 @@ package tideline.sync.state;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import tideline.clock.Tag;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
-import tideline.sync.model.ReplicaState;
-import tideline.sync.model.Wait;
 import tideline.sync.roster.PeerDepots;
 import tideline.sync.state.Surroundings.LinkedPeer;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Target;
 import tideline.sync.wire.UpstreamLag;
 
-/** What the links to depots say about how fresh this replica is. A train's writes make nobody wait. */
+/** Gathers what the links to depots say about how fresh this replica is, for {@link FreshnessRules}. A train's writes make nobody wait. */
 final class Freshness {
     private final Environment env;
     private final PeerDepots depots;
@@ -41,7 +40,13 @@ final class Freshness {
     }
 
     void list(Surroundings around, List<Pending> waits) {
-        listIsolation(around, waits);
+        noteLostDepots(around);
+        FreshnessRules.Judgement judgement = FreshnessRules.judge(factsOf(around));
+        offlineMillis = judgement.offlineMillis();
+        waits.addAll(judgement.waits());
+    }
+
+    private void noteLostDepots(Surroundings around) {
         if (env.isDepot() && !depots.heard().equals(heardDepots)) {
             if (!depots.heard().containsAll(heardDepots)
                     || around.depots().stream().anyMatch(this::endsSilence)) {
@@ -49,37 +54,40 @@ final class Freshness {
             }
             heardDepots = depots.heard();
         }
-        for (Target target : backlogs.all()) {
-            String holder = target.holder();
-            boolean isLinked = around.isLinked(holder);
-            waits.add(Pending.behind(
-                    Pending.ALREADY, () -> isLinked ? Wait.forDelivery(holder) : Wait.forBacklog(holder)));
-        }
-        if (around.depots().stream().allMatch(LinkedPeer::mayHoldOnlyTags)) {
-            around.depots().stream()
-                    .map(LinkedPeer::name)
-                    .forEach(name -> waits.add(Pending.behind(Pending.ALREADY, () -> Wait.forDelivery(name))));
-        }
-        boolean isBriefed =
-                around.depots().stream().anyMatch(depot -> depot.state().isBriefed());
-        for (LinkedPeer depot : around.depots()) {
-            String name = depot.name();
-            if (depot.mayBeUnableToServe()) {
-                waits.add(Pending.behind(
-                        depot.heard().dueMillis(depot.heardMillis()), () -> Wait.behindDamagedStore(name)));
-            }
-            if (!depot.state().isBriefed() && !(env.isDepot() && isBriefed)) {
-                waits.add(Pending.behind(Pending.ALREADY, () -> Wait.forDelivery(name)));
-            } else if (!env.isDepot() && depot.isRestoring()) {
-                waits.add(Pending.behind(Pending.ALREADY, () -> Wait.behindRestoring(name)));
-            } else if (depot.heard().sharedLag() != null
-                    || depot.heard().wasLastBehindBefore(relayedFromMillis)
-                    || (depot.isJudgedAsStreaming() && depot.heard().hasLags())) {
-                waits.add(Pending.behind(Pending.ALREADY, () -> Wait.behind(name)));
-            } else {
-                waits.add(Pending.behind(depot.heard().dueMillis(depot.heardMillis()), () -> Wait.forDelivery(name)));
-            }
-        }
+    }
+
+    private FreshnessFacts factsOf(Surroundings around) {
+        return new FreshnessFacts(
+                env.settings().role(),
+                env.nowMillis(),
+                env.nowMillis() >= offlineMillis,
+                isAlone(around),
+                depots::areAllInReach,
+                () -> Stream.concat(around.unansweredPeers().stream(), depots.outOfReach().stream())
+                        .toList(),
+                backlogs.all().stream()
+                        .map(target -> new FreshnessFacts.Backlog(target.holder(), around.isLinked(target.holder())))
+                        .toList(),
+                around.depots().stream().map(this::factsOf).toList());
+    }
+
+    private FreshnessFacts.Depot factsOf(LinkedPeer depot) {
+        PeerAnnouncements heard = depot.heard();
+        PeerState state = depot.state();
+        boolean isBehind = heard.sharedLag() != null
+                || heard.wasLastBehindBefore(relayedFromMillis)
+                || (heard.hasLags() && depot.isJudgedAsStreaming());
+        return new FreshnessFacts.Depot(
+                depot.name(),
+                state.isBriefed(),
+                state.isLevel(),
+                depot.isRestoring(),
+                heard.isCutOff(),
+                isBehind,
+                depot.mayHoldOnlyTags(),
+                depot.mayBeUnableToServe(),
+                depot.heardMillis(),
+                heard.dueMillis(depot.heardMillis()));
     }
 
     /** What a depot must tell those who rely on it, the nearest first. */
@@ -119,45 +127,6 @@ final class Freshness {
         return depots.heard().contains(depot.name())
                 && !heardDepots.contains(depot.name())
                 && depot.heard().wasLastSentBefore(relayedFromMillis);
-    }
-
-    private void listIsolation(Surroundings around, List<Pending> waits) {
-        boolean wasCutOff = env.nowMillis() >= offlineMillis;
-        offlineMillis = isAlone(around) ? CatchUpDeadlines.NEVER : Pending.ALREADY;
-        for (LinkedPeer depot : around.depots()) {
-            // A train that moves to another depot is not offline while it waits to hear how that one stands.
-            if (depot.state().isBriefed()
-                    ? endsIsolation(depot)
-                    : !wasCutOff && (env.isDepot() || endsIsolation(depot))) {
-                offlineMillis = Math.max(offlineMillis, depot.heardMillis() + Heartbeat.SILENCE_MILLIS);
-            }
-        }
-        List<Wait> reasons = env.nowMillis() >= offlineMillis ? reasonsForIsolation(around) : List.of();
-        reasons.forEach(reason -> waits.add(new Pending(ReplicaState.OFFLINE, offlineMillis, () -> reason)));
-        if (reasons.isEmpty()) {
-            waits.add(new Pending(ReplicaState.OFFLINE, offlineMillis, Wait::forAnyDepot));
-        }
-    }
-
-    /** A train is no better off than its depot. A depot that is not level has nothing to tell, but it does pass news on. */
-    private boolean endsIsolation(LinkedPeer depot) {
-        return env.isDepot()
-                ? depot.state().isLevel() || depots.areAllInReach()
-                : !depot.heard().isCutOff();
-    }
-
-    private List<Wait> reasonsForIsolation(Surroundings around) {
-        List<Wait> reasons = new ArrayList<>();
-        for (LinkedPeer depot : around.depots()) {
-            if (depot.state().isBriefed()) {
-                reasons.add(env.isDepot() ? Wait.behindRestoring(depot.name()) : Wait.behindCutOff(depot.name()));
-            }
-        }
-        if (env.isDepot()) {
-            around.unansweredPeers().forEach(name -> reasons.add(Wait.forDepot(name)));
-            depots.outOfReach().forEach(name -> reasons.add(Wait.forDepot(name)));
-        }
-        return reasons;
     }
 
     /** A train that has had only neighbours has joined no depot, but holds others' writes. */
