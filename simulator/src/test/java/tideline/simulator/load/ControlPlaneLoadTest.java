@@ -1,5 +1,6 @@
 package tideline.simulator.load;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -39,6 +40,24 @@ class ControlPlaneLoadTest {
                 .getLast();
 
         assertTrue(calm.depot().savedBytes() < 50_000 && calm.train().savedBytes() < 50_000, calm::toString);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"flap:1:2:99:5", "step:2:2:99:200"})
+    void oneBadDepotTakesNoOtherDepotsTrainOutOfCurrent(String fault) {
+        List<Period> periods = run("--depots=12 --writers=48 --trains=4 --seconds=24 --faults=" + fault);
+
+        assertTrue(periods.stream().allMatch(period -> period.trainsCurrent() == 1), periods::toString);
+    }
+
+    @Test
+    void anOverloadOfAllDepotsMakesFewMoreMessagesAndEndsByItself() {
+        List<Period> periods = run("--depots=16 --writers=64 --trains=4 --seconds=28 --faults=step:all:4:20:40");
+
+        double calm = periods.getFirst().depot().messages();
+        assertTrue(periods.stream().anyMatch(period -> period.depotsCurrent() == 0), periods::toString);
+        assertTrue(periods.stream().allMatch(period -> period.depot().messages() < 3 * calm), periods::toString);
+        assertEquals(1, periods.getLast().trainsCurrent(), periods::toString);
     }
 
     private static List<Period> run(String arguments) {
