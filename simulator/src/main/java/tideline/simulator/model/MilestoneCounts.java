@@ -12,6 +12,8 @@ import tideline.sync.model.TransferPlan;
 public final class MilestoneCounts {
     private final Map<Milestone, Long> counts = new EnumMap<>(Milestone.class);
 
+    private long movesBack;
+
     public MilestoneCounts() {
         Arrays.stream(Milestone.values()).forEach(milestone -> counts.put(milestone, 0L));
     }
@@ -29,6 +31,8 @@ public final class MilestoneCounts {
             count(milestoneOf(given.verdict().kind()));
         } else if (event instanceof ReplicaEvent.SnapshotOffered offer && offer.firstChunk() > 0) {
             count(Milestone.SNAPSHOT_RESUMED);
+        } else if (event instanceof ReplicaEvent.MovedBack) {
+            movesBack++;
         } else if (event instanceof ReplicaEvent.Reclaimed) {
             count(Milestone.RECLAIMED);
         } else if (event instanceof ReplicaEvent.SnapshotJoined) {
@@ -73,6 +77,11 @@ public final class MilestoneCounts {
 
     public long of(Milestone milestone) {
         return counts.getOrDefault(milestone, 0L);
+    }
+
+    /** How often a train has gone back to a depot that it prefers. */
+    public long movesBack() {
+        return movesBack;
     }
 
     public long verdicts() {

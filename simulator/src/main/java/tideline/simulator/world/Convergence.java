@@ -20,6 +20,9 @@ public record Convergence(Fleet fleet) {
     private static final Duration PROMISED = Duration.ofSeconds(60);
     private static final Duration SETTLING = Duration.ofSeconds(12);
 
+    /** Longer than a train takes to move to another depot, and its neighbours to follow. */
+    private static final Duration MOVING = Duration.ofSeconds(8);
+
     /** In a large fleet, a depot that was slow gets its place in the tree back after this long. */
     private static final Duration SLOWNESS_REMEMBERED = Duration.ofSeconds(30);
 
@@ -83,9 +86,19 @@ public record Convergence(Fleet fleet) {
         int depots = fleet.machinesThatAre(Role.DEPOT).size();
         boolean isLarge =
                 depots >= fleet.machines().getFirst().settings().tuning().largeFleetDepots();
-        fleet.runFor(isLarge ? SETTLING.plus(SLOWNESS_REMEMBERED) : SETTLING);
-        long verdictsBefore = fleet.milestones().verdicts();
-        fleet.runFor(Duration.ofSeconds(3));
+        fleet.runFor((isLarge ? SETTLING.plus(SLOWNESS_REMEMBERED) : SETTLING).minus(MOVING));
+        long verdictsBefore;
+        long movesBefore;
+        // A train goes back to its preferred depot at a random moment, and each move takes it further up its list.
+        long mostMoves = fleet.milestones().movesBack()
+                + (long) fleet.machinesThatAre(Role.TRAIN).size() * (depots - 1);
+        do {
+            movesBefore = fleet.milestones().movesBack();
+            Violation.unless(movesBefore <= mostMoves, "trains are still moving at rest:%n%s", fleet);
+            fleet.runFor(MOVING);
+            verdictsBefore = fleet.milestones().verdicts();
+            fleet.runFor(Duration.ofSeconds(3));
+        } while (fleet.milestones().movesBack() > movesBefore);
         Violation.unless(
                 fleet.milestones().verdicts() == verdictsBefore, "verdicts are still being given at rest:%n%s", fleet);
         Violation.unless(
