@@ -53,7 +53,7 @@ public sealed interface ReplicaEvent {
     /** Tombstones older than this will be dropped. */
     record Reclaimed(long ageMillis) implements ReplicaEvent {}
 
-    /** This train leaves one depot's queue for another depot. */
+    /** This train leaves one depot for another that can serve it sooner. */
     record SentOn(String peer, String sooner) implements ReplicaEvent {}
 
     /** This train leaves a depot for one that comes earlier in its list. */
@@ -150,7 +150,7 @@ public sealed interface ReplicaEvent {
             case TransferDiscarded(var cause) -> "a half-received snapshot was thrown away: " + cause.reason();
             case Reclaimed(var millis) -> "reclaiming the tombstones of more than %d s ago".formatted(millis / 1000);
             case SentOn(var peer, var sooner) ->
-                "moving from the queue at %s to %s, which has room sooner".formatted(peer, sooner);
+                "moving from %s to %s, which can serve this train sooner".formatted(peer, sooner);
             case MovedBack(var peer, var preferred) ->
                 "moving from %s back to %s, which is listed before it".formatted(peer, preferred);
             case Following(var neighbour, var reason) ->

@@ -1,5 +1,6 @@
 package tideline.sync.topology;
 
+import tideline.sync.wire.Message.Heartbeat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -16,7 +17,7 @@ import tideline.sync.wire.Message.WaitWanted;
 
 /**
  * Takes a train to another depot, if that would serve it clearly sooner, or with a delta in place of a snapshot, or if its own
- * depot is restoring. The train keeps its link and its place while it asks, so a depot that is out of reach costs it little.
+ * depot is restoring or has fallen silent. The train keeps its link and its place while it asks, so a depot that is out of reach costs it little.
  * A train in a queue asks only when its depot invites it to, which is one train at a time, and it moves at most once a minute.
  */
 final class DepotSwitch {
@@ -27,6 +28,9 @@ final class DepotSwitch {
 
     /** A snapshot waits no longer for a depot that has not answered at all. */
     private static final long ANSWER_MILLIS = 1_500;
+
+    /** Three missed heartbeats. */
+    private static final long FROZEN_MILLIS = 3_000;
 
     private final Environment env;
     private final Dialler dialler;
@@ -51,7 +55,7 @@ final class DepotSwitch {
     }
 
     void lookBeyond(Session depot) {
-        if ((env.nowMillis() >= stayUntilMillis || isStuck(depot) || depot.isRestoring()) && enquiries.isEmpty()) {
+        if ((env.nowMillis() >= stayUntilMillis || isStuck(depot) || depot.isRestoring() || seemsFrozen(depot)) && enquiries.isEmpty()) {
             enquire(depot);
         }
     }
@@ -80,8 +84,9 @@ final class DepotSwitch {
 
     void onGreeted(Link link) {
         if (enquiries.contains(link) && waitingAt instanceof Session depot) {
-            link.send(new WaitWanted(
-                    env.newest(), depot.state().isLevel() ? depot.heard().awaited() : ClockMap.EMPTY));
+            // The last writes that a frozen depot announced may never have left it.
+            boolean awaitsNothing = !depot.state().isLevel() || seemsFrozen(depot);
+            link.send(new WaitWanted(env.newest(), awaitsNothing ? ClockMap.EMPTY : depot.heard().awaited()));
         }
     }
 
@@ -113,11 +118,15 @@ final class DepotSwitch {
         waitingAt = waitingAt != null && waitingAt.link().equals(link) ? null : waitingAt;
     }
 
-    /** A train gives a depot that is restoring a moment to take its writes and its answer, and then looks for another. */
+    /**
+     * A train gives a depot that is restoring a moment to take its writes and its answer, and then looks for another. It
+     * also looks beyond a silent depot, long before that link would time out, unless a move would waste a partial snapshot.
+     */
     void tick(List<Session> depots) {
         if (!env.isDepot() && depots.size() == 1 && env.nowMillis() >= nextSearchMillis) {
             Session depot = depots.getFirst();
-            if (depot.state().isBriefed() && depot.isRestoring() && depot.link().ageMillis() >= HANDOVER_MILLIS) {
+            boolean hasHandedOver = depot.state().isBriefed() && depot.isRestoring() && depot.link().ageMillis() >= HANDOVER_MILLIS;
+            if (hasHandedOver || (seemsFrozen(depot) && depot.inbound().hasNothingStaged())) {
                 nextSearchMillis = env.nowMillis() + ENQUIRY_MILLIS;
                 lookBeyond(depot);
             }
@@ -125,6 +134,11 @@ final class DepotSwitch {
         List.copyOf(enquiries).stream()
                 .filter(link -> link.ageMillis() >= ENQUIRY_MILLIS)
                 .forEach(link -> link.drop("it did not say how long the wait is"));
+    }
+
+    /** Only a train with a backlog cares. If a depot that is short of cores lost all its trains, they would overload the next. */
+    private boolean seemsFrozen(Session depot) {
+        return depot.link().silentMillis() >= FROZEN_MILLIS && depot.inbound().missingWrites() > env.tuning().liveWrites();
     }
 
     private boolean seeksDelta() {
@@ -139,9 +153,12 @@ final class DepotSwitch {
     }
 
     /** No wait is so long that a snapshot is better than a delta, while the delta has anything to bring. */
-    private static boolean isSooner(WaitQuoted quote, Session depot) {
+    private boolean isSooner(WaitQuoted quote, Session depot) {
         if (!depot.state().isLevel() || (depot.isRestoring() && !quote.needsSnapshot())) {
             return true;
+        }
+        if (seemsFrozen(depot)) {
+            return !quote.needsSnapshot() && quote.waitMillis() < Heartbeat.SILENCE_MILLIS - FROZEN_MILLIS;
         }
         return depot.inbound().queued() instanceof Queued queued
                 && quote.waitMillis() + Queued.LEAST_GAIN_MILLIS < MOST_SHARE_OF_WAIT * queued.startsInMillis()
