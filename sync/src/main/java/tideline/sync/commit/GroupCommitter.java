@@ -595,16 +595,8 @@ public final class GroupCommitter {
     }
 
     private List<RemoteBatch> takeDeliveries() {
-        List<RemoteBatch> slice = new ArrayList<>();
-        if (!mayLogDeliveries()) {
-            return slice;
-        }
         // No more room is borrowed than one message needs.
-        long mostBytes = isFullBesidePeerDepot() ? 1 : MAX_REMOTE_BYTES;
-        for (long bytes = 0; bytes < mostBytes && !deliveries.isEmpty(); ) {
-            slice.add(deliveries.remove());
-            bytes += slice.getLast().sizeBytes();
-        }
-        return slice;
+        long sliceBytes = isFullBesidePeerDepot() ? 1 : MAX_REMOTE_BYTES;
+        return mayLogDeliveries() ? DeliveryOrder.takeSlice(deliveries, sliceBytes) : List.of();
     }
 }

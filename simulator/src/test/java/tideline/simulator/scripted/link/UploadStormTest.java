@@ -1,5 +1,8 @@
 package tideline.simulator.scripted.link;
 
+import tideline.log.LogLimits;
+import tideline.sync.model.SyncTuning;
+import tideline.sync.host.Lane;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -42,6 +45,33 @@ class UploadStormTest extends Script {
 
         int kept = TRAINS - (sent[0] - sentWhileFull);
         assertTrue(kept < 10, "the depot kept %d uploads in memory".formatted(kept));
+    }
+
+    @RepeatedTest(1)
+    void aLiveWriteIsLoggedBeforeMostOfTheUploadsThatCameFirst() {
+        fleet.tune(new SyncTuning(2, 1 << 18, 1 << 20, 0, 8, 2, 45_000, 0));
+        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 1 << 20));
+        Machine depot = fleet.addDepot("depot-1");
+        Machine live = fleet.addTrain("live", "depot-1");
+        List<Machine> returning = IntStream.range(0, 8)
+                .mapToObj(i -> fleet.addTrain("train-" + i, "depot-1"))
+                .toList();
+        fleet.converge();
+        List<Runnable> exits = returning.stream().map(fleet.network()::isolate).toList();
+        for (int photo = 0; photo < 80; photo++) {
+            returning.forEach(train -> save(train, Op.PUT, Merge.LATEST, train.toString(), Field.of("photo", noise())));
+        }
+        fleet.runFor(ofSeconds(11));
+        depot.slowDown(Lane.COMMIT, 1_000, 1_001);
+        exits.forEach(Runnable::run);
+        fleet.runUntil(() -> depot.status().received().writes() >= 40);
+        long before = depot.status().received().writes();
+
+        save(live, 1);
+        fleet.runUntil(() -> depot.held().containsAll(live.held()));
+
+        long ahead = depot.status().received().writes() - before;
+        assertTrue(ahead < 8 * 80 / 3, ahead + " uploaded writes went first");
     }
 
     @RepeatedTest(1)

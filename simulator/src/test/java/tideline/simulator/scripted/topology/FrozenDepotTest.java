@@ -40,13 +40,18 @@ class FrozenDepotTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aTrainIsWithItsNextDepotWithinFiveSeconds() {
-        long frozenMillis = fleet.nowMillis();
+    void aTrainIsWithItsNextDepotAfterFourSecondsOfSilence() {
+        long[] heardMillis = {fleet.nowMillis()};
+        fleet.network().eavesdrop((from, to, _) -> {
+            if (from == depots.getLast() && to == train) {
+                heardMillis[0] = fleet.nowMillis();
+            }
+        });
         freeze(depots.getLast(), 20_000);
 
         fleet.runUntil(() -> "depot-2".equals(train.status().source()));
 
-        assertTrue(fleet.nowMillis() - frozenMillis < 5_000);
+        assertTrue(fleet.nowMillis() - heardMillis[0] < 4_000);
         finish();
     }
 
