@@ -1,6 +1,5 @@
 package tideline.sync.topology;
 
-import tideline.sync.wire.Message.Heartbeat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -11,6 +10,7 @@ import tideline.sync.link.Link;
 import tideline.sync.link.Session;
 import tideline.sync.model.CatchUpMethod;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Queued;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
@@ -55,7 +55,8 @@ final class DepotSwitch {
     }
 
     void lookBeyond(Session depot) {
-        if ((env.nowMillis() >= stayUntilMillis || isStuck(depot) || depot.isRestoring() || seemsFrozen(depot)) && enquiries.isEmpty()) {
+        if ((env.nowMillis() >= stayUntilMillis || isStuck(depot) || depot.isRestoring() || seemsFrozen(depot))
+                && enquiries.isEmpty()) {
             enquire(depot);
         }
     }
@@ -86,7 +87,8 @@ final class DepotSwitch {
         if (enquiries.contains(link) && waitingAt instanceof Session depot) {
             // The last writes that a frozen depot announced may never have left it.
             boolean awaitsNothing = !depot.state().isLevel() || seemsFrozen(depot);
-            link.send(new WaitWanted(env.newest(), awaitsNothing ? ClockMap.EMPTY : depot.heard().awaited()));
+            link.send(new WaitWanted(
+                    env.newest(), awaitsNothing ? ClockMap.EMPTY : depot.heard().awaited()));
         }
     }
 
@@ -125,7 +127,9 @@ final class DepotSwitch {
     void tick(List<Session> depots) {
         if (!env.isDepot() && depots.size() == 1 && env.nowMillis() >= nextSearchMillis) {
             Session depot = depots.getFirst();
-            boolean hasHandedOver = depot.state().isBriefed() && depot.isRestoring() && depot.link().ageMillis() >= HANDOVER_MILLIS;
+            boolean hasHandedOver = depot.state().isBriefed()
+                    && depot.isRestoring()
+                    && depot.link().ageMillis() >= HANDOVER_MILLIS;
             if (hasHandedOver || (seemsFrozen(depot) && depot.inbound().hasNothingStaged())) {
                 nextSearchMillis = env.nowMillis() + ENQUIRY_MILLIS;
                 lookBeyond(depot);
@@ -138,7 +142,8 @@ final class DepotSwitch {
 
     /** Only a train with a backlog cares. If a depot that is short of cores lost all its trains, they would overload the next. */
     private boolean seemsFrozen(Session depot) {
-        return depot.link().silentMillis() >= FROZEN_MILLIS && depot.inbound().missingWrites() > env.tuning().liveWrites();
+        return depot.link().silentMillis() >= FROZEN_MILLIS
+                && depot.inbound().missingWrites() > env.tuning().liveWrites();
     }
 
     private boolean seeksDelta() {

@@ -1,8 +1,5 @@
 package tideline.simulator.scripted.link;
 
-import tideline.log.LogLimits;
-import tideline.sync.model.SyncTuning;
-import tideline.sync.host.Lane;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,12 +7,15 @@ import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.LogLimits;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
+import tideline.sync.host.Lane;
 import tideline.sync.model.Role;
+import tideline.sync.model.SyncTuning;
 import tideline.sync.wire.Message;
 
 /** What all trains together can make a depot hold. */

@@ -1,8 +1,5 @@
 package tideline.simulator.scripted.topology;
 
-import tideline.log.LogLimits;
-import tideline.sync.model.CatchUpMode;
-import tideline.simulator.world.NetworkRoute;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -11,8 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.LogLimits;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
+import tideline.sync.model.CatchUpMode;
 import tideline.sync.model.ReplicaEvent;
 
 /** A frozen depot closes no connection, and its links take ten seconds to time out. A train with a backlog does not wait for that. */
