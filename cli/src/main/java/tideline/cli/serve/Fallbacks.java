@@ -36,7 +36,7 @@ final class Fallbacks implements IParameterPreprocessor {
             String flag = option.longestName();
             String value = environment.getOrDefault(variable(flag), "");
             value = value.isEmpty() ? file.value(flag.substring(2)) : value;
-            if (value != null && valueOf(flag, given) == null && !flag.equals(ServeCommand.NEW_FLEET)) {
+            if (value != null && valueOf(flag, given) == null && !ServeCommand.ONLY_ON_THE_COMMAND_LINE.contains(flag)) {
                 missing.add(flag + "=" + (option.type() == boolean.class ? ConfigFile.asBoolean(value) : value));
             }
         }
@@ -51,7 +51,7 @@ final class Fallbacks implements IParameterPreprocessor {
                 if (option == null) {
                     throw ConfigFile.unusable(path, "'" + flag + "' is not a flag");
                 }
-                if (option.longestName().equals(ServeCommand.NEW_FLEET)) {
+                if (ServeCommand.ONLY_ON_THE_COMMAND_LINE.contains(option.longestName())) {
                     throw ConfigFile.unusable(path, flag + " is given once, on the command line");
                 }
                 if (values.size() > 1 && !option.isMultiValue()) {

@@ -40,7 +40,7 @@ import tideline.sync.model.SyncTuning;
         abbreviateSynopsis = true,
         footer =
                 "%nA flag that is left out is taken from its variable, such as TIDELINE_LOG_RETENTION, and failing"
-                        + " that from the config file, except --new-fleet. With neither --tls nor --insecure, only loopback addresses are used.")
+                        + " that from the config file, except --new-fleet and --new-name. With neither --tls nor --insecure, only loopback addresses are used.")
 @SuppressWarnings("NullAway.Init") // picocli fills in the required options
 public final class ServeCommand implements Callable<Integer> {
     /** The kernel lets only root read the device. deploy/60-tideline.rules opens it to others, and gives it this name. */
@@ -50,6 +50,11 @@ public final class ServeCommand implements Callable<Integer> {
 
     /** Left in a file or a variable, it would let a depot that has lost its disk take itself for a new fleet. */
     static final String NEW_FLEET = "--new-fleet";
+
+    /** Likewise, it would let a replica that has lost its disk answer without its earlier writes. */
+    static final String NEW_NAME = "--new-name";
+
+    static final List<String> ONLY_ON_THE_COMMAND_LINE = List.of(NEW_FLEET, NEW_NAME);
 
     private static final Duration MIN_PERIOD = Duration.ofSeconds(10);
 
@@ -110,6 +115,16 @@ public final class ServeCommand implements Callable<Integer> {
             description =
                     "Lets this depot found a fleet. Give it once, to one depot, and never to replace a lost disk.")
     boolean newFleet;
+
+    /**
+     * Lets an empty replica answer while some depot is out of reach. Off because only that depot may know of an earlier disk
+     * of the name, and hold its writes. Turn it on to add a replica while a depot is down. See journal/asking-everybody.md.
+     */
+    @Option(
+            names = NEW_NAME,
+            description =
+                    "Says that no replica has had this name, so that it can join while a depot is down. Never give it to replace a lost disk.")
+    boolean newName;
 
     /**
      * Makes a straggler known, since both ends say why it gets no writes. That gain was not measured. Off, at the
@@ -350,6 +365,7 @@ public final class ServeCommand implements Callable<Integer> {
                         fleet == null ? null : parse("--fleet", fleet, text -> PlainNames.require("fleet", text)))
                 .withNeighbours(neighbours())
                 .withNewFleet(newFleet)
+                .withNewName(newName)
                 .withMinPeerVersion(minPeerVersion)
                 .withReclaimAfter(
                         reclaimAfter == null

@@ -1,5 +1,6 @@
 package tideline.server.upgrade;
 
+import tideline.sync.wire.NameMessage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -129,7 +130,7 @@ final class MessageSpecimens {
             new StateMessage.Listings(List.of(new Listing(
                     "a",
                     List.of(new Member(
-                            Role.TRAIN, -1, 2, 3, 4, true, true, true, 1, "1f ca", List.of("b"), List.of(), false)),
+                            Role.TRAIN, -1, 2, 3, 4, true, true, true, 1, "1f ca", List.of("b"), List.of(), false, false)),
                     2))),
             new StateMessage.Unmet(new Target("a", 3, 0, "1f ca", ClockMap.of(List.of(new Tag(2, 301))))),
             new StateMessage.Answers(List.of(new Answer(-1, 2, true)), ClockMap.of(List.of(new Tag(2, 301)))),
@@ -141,7 +142,8 @@ final class MessageSpecimens {
             new ReceiptMessage.ReceiptsReturned("train-17", List.of(new byte[] {1})),
             new TrustMessage.LevelReached(1),
             new TrustMessage.Signed(new byte[] {1, 2}),
-            new TrustMessage.SignatureWanted(LATE));
+            new TrustMessage.SignatureWanted(LATE),
+            new NameMessage.NameChecked(new Listing("a", List.of(), 2), List.of("depot-2")));
 
     private MessageSpecimens() {}
 

@@ -138,7 +138,7 @@ final class MeteredReplica implements Processors, Signatures {
                         certificateOf(name),
                         isDepot ? List.of() : sorted,
                         isDepot ? sorted : List.of(),
-                        true));
+                        true, false));
     }
 
     static String certificateOf(String name) {

@@ -100,7 +100,7 @@ final class MetadataOfVersion4 {
         List<String> names = contacts.stream().map(Contact::name).toList();
         return doubt == Doubt.UNKNOWN || !ownWrites.isEmpty()
                 ? null
-                : new Member(Role.TRAIN, 0, 0, 0, 0, true, false, false, 0, "", names, List.of(), false);
+                : new Member(Role.TRAIN, 0, 0, 0, 0, true, false, false, 0, "", names, List.of(), false, false);
     }
 
     private static String readDepot(ByteReader in) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param linkVersion the newest version of the protocol that it offers. The simulator lowers it, to play an old release.
  * @param minPeerVersion a peer that speaks only older versions is sent no writes, though its own are taken
  * @param newFleet whether an operator has said that this depot, if its folder belongs to no fleet yet, may found one
+ * @param newName whether an operator has said that no earlier disk has had this name
  */
 public record ReplicaSettings(
         String name,
@@ -27,7 +28,8 @@ public record ReplicaSettings(
         SyncTuning tuning,
         int linkVersion,
         int minPeerVersion,
-        boolean newFleet) {
+        boolean newFleet,
+        boolean newName) {
     public static final long NEVER = 0;
 
     /** Among the neighbours, stands for whichever trains are found on the local network. */
@@ -47,6 +49,7 @@ public record ReplicaSettings(
                 SyncTuning.DEFAULT,
                 ProtocolVersions.NEWEST,
                 ProtocolVersions.OLDEST,
+                false,
                 false);
     }
 
@@ -67,7 +70,8 @@ public record ReplicaSettings(
                 tuning,
                 linkVersion,
                 minPeerVersion,
-                newFleet);
+                newFleet,
+                newName);
     }
 
     public ReplicaSettings withCatchUp(CatchUpMode mode) {
@@ -83,7 +87,8 @@ public record ReplicaSettings(
                 tuning,
                 linkVersion,
                 minPeerVersion,
-                newFleet);
+                newFleet,
+                newName);
     }
 
     public ReplicaSettings withReclaimAfter(long millis) {
@@ -99,7 +104,8 @@ public record ReplicaSettings(
                 tuning,
                 linkVersion,
                 minPeerVersion,
-                newFleet);
+                newFleet,
+                newName);
     }
 
     public ReplicaSettings withTuning(SyncTuning other) {
@@ -115,7 +121,8 @@ public record ReplicaSettings(
                 other,
                 linkVersion,
                 minPeerVersion,
-                newFleet);
+                newFleet,
+                newName);
     }
 
     public ReplicaSettings withLinkVersion(int version) {
@@ -131,7 +138,8 @@ public record ReplicaSettings(
                 tuning,
                 version,
                 minPeerVersion,
-                newFleet);
+                newFleet,
+                newName);
     }
 
     public ReplicaSettings withMinPeerVersion(int version) {
@@ -147,7 +155,8 @@ public record ReplicaSettings(
                 tuning,
                 linkVersion,
                 version,
-                newFleet);
+                newFleet,
+                newName);
     }
 
     public ReplicaSettings withNewFleet(boolean mayFound) {
@@ -163,6 +172,24 @@ public record ReplicaSettings(
                 tuning,
                 linkVersion,
                 minPeerVersion,
-                mayFound);
+                mayFound,
+                newName);
+    }
+
+    public ReplicaSettings withNewName(boolean isNew) {
+        return new ReplicaSettings(
+                name,
+                role,
+                address,
+                peers,
+                neighbours,
+                fleet,
+                catchUp,
+                reclaimAfterMillis,
+                tuning,
+                linkVersion,
+                minPeerVersion,
+                newFleet,
+                isNew);
     }
 }

@@ -184,6 +184,16 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                         .formatted(contact, waysOut(contact)));
     }
 
+    public static Wait forNameCheck(String depot) {
+        return new Wait(
+                Reason.ROLL_CALL,
+                depot,
+                ("its disk is empty, and %s, which is out of reach, may hold writes of an earlier disk of this name."
+                                + " If the name is new, restart this replica once with --new-name."
+                                + " If %s is gone for good, run 'tideline fleet --retire %s' on a depot")
+                        .formatted(depot, depot, depot));
+    }
+
     public static Wait forUnrecordedPeer(String address) {
         return new Wait(
                 Reason.ROLL_CALL,

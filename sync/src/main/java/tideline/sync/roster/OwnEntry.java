@@ -333,6 +333,7 @@ public final class OwnEntry {
                 && listed.isLevel() == isLevel()
                 && listed.isCalling() == isCalling()
                 && (listed.mayMeetAny() || !mayMeetAny())
+                && (listed.hasNeighbours() || !env.settings().hasNeighbours())
                 && listed.contacts().containsAll(contacts);
     }
 
@@ -355,6 +356,7 @@ public final class OwnEntry {
                 certificate,
                 List.copyOf(contacts),
                 List.copyOf(metAddresses),
-                mayMeetAny());
+                mayMeetAny(),
+                env.settings().hasNeighbours());
     }
 }

@@ -27,8 +27,8 @@ import tideline.sync.wire.StateMessage.Answers;
  *
  * <p>A member that has lost its disk may have given writes to any of its contacts, so it asks them all. A depot's contacts
  * are the other depots and the trains that list any depot, since no train knows where an address will lead next. A
- * train's are those that its entries list, those whose entries list it, and every depot if it lists one. If a contact is
- * calling too, it may have lost those writes in turn, so its own contacts must have answered it.
+ * train's are those that its entries list, those whose entries list it, every depot if it lists one, and every train with
+ * neighbours if it has any. If a contact is calling too, it may have lost those writes in turn, so its own contacts must have answered it.
  */
 public final class RollCalls {
     /** Each waiting offer has a map of the whole fleet. This comes to some 30 MB. */
@@ -108,12 +108,15 @@ public final class RollCalls {
         }
     }
 
-    /** Answers each open call that asks this member. A disk that is joining does not, since it may yet learn of an earlier one. */
+    /**
+     * Answers each open call that asks this member. A disk that is joining does not, since it may yet learn of an earlier one.
+     * A train with neighbours answers any train, since release 0.4.0 may have passed the call on without the caller's flag.
+     */
     public void answerAs(String name, Member self) {
         for (Listing caller : roster.calling()) {
             if ((self.isLevel() || self.isCalling())
                     && !caller.name().equals(name)
-                    && isAsked(caller, roster.listingOf(name))) {
+                    && (isAsked(caller, roster.listingOf(name)) || (self.hasNeighbours() && !isDepotIn(caller)))) {
                 callsOf(caller).forEach(call -> take(new Answer(call, self.disk(), !self.isCalling())));
             }
         }
@@ -213,6 +216,7 @@ public final class RollCalls {
     private static boolean isAsked(Listing caller, Listing member) {
         return contactsIn(caller).anyMatch(member.name()::equals)
                 || (mayMeetAny(caller) && mayMeetAny(member) && isDepotIn(member))
+                || (hasNeighbours(caller) && hasNeighbours(member))
                 || contactsIn(member).anyMatch(caller.name()::equals)
                 || (isDepotIn(caller) && (isDepotIn(member) || mayMeetAny(member)));
     }
@@ -220,6 +224,10 @@ public final class RollCalls {
     /** A stand-in does not say, so it may. */
     private static boolean mayMeetAny(Listing listing) {
         return listing.current().stream().anyMatch(disk -> disk.mayMeetAny() || disk.isStandIn());
+    }
+
+    private static boolean hasNeighbours(Listing listing) {
+        return listing.disks().stream().anyMatch(disk -> disk.hasNeighbours() && !listing.isRetired(disk));
     }
 
     private static boolean isDepotIn(Listing listing) {

@@ -1,5 +1,6 @@
 package tideline.sync.state;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Set;
 
@@ -24,6 +25,13 @@ public interface Surroundings {
         default boolean isRestoring() {
             return !state().isLevel() || heard().saysRestoring();
         }
+
+        /**
+         * For a disk that is joining: the depots that may know its name, and that this peer has yet to hear. It is null until
+         * the peer has said, and empty if the peer cannot say.
+         */
+        @Nullable
+        List<String> unheardDepots();
 
         /** Whether it has only a snapshot to offer, and has said that its store is damaged. */
         boolean mayBeUnableToServe();

@@ -21,6 +21,7 @@ public record Family(char letter, Class<? extends Tagged> type, Reader reader) {
             new Family('C', CreditMessage.class, CreditMessage::read),
             new Family('G', GatherMessage.class, GatherMessage::read),
             new Family('H', HealthMessage.class, HealthMessage::read),
+            new Family('N', NameMessage.class, NameMessage::read),
             new Family('P', ParcelMessage.class, ParcelMessage::read),
             new Family('R', ReceiptMessage.class, ReceiptMessage::read),
             new Family('S', StateMessage.class, StateMessage::read));

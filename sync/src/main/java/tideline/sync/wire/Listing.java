@@ -25,9 +25,10 @@ import tideline.clock.Clock;
 public record Listing(String name, List<Member> disks, long retiredAt) {
     private static final int MOST_DISKS = 8;
 
-    /** An earlier release passes an edition on without {@link Member#mayMeetAny}, and that copy must not win. */
+    /** An earlier release passes an edition on without the flags that it does not know, and that copy must not win. */
     private static final Comparator<Member> LATEST_EDITION_FIRST = comparingLong(Member::sequence)
             .thenComparing(Member::mayMeetAny)
+            .thenComparing(Member::hasNeighbours)
             .thenComparingLong(member -> hashOf(member::writeTo))
             .reversed();
 

@@ -28,7 +28,9 @@ import tideline.sync.model.Role;
  * @param contacts for a train, the members that it may have given writes to, sorted. A depot lists none.
  * @param metAddresses for a depot, the peers' addresses at which this disk or an earlier one has found a member
  * @param mayMeetAny whether this is a depot, or a train that lists one. An address may lead to any depot, so all such
- *     trains and depots answer each other's roll calls. It is false in earlier releases, which go by contacts alone.
+ *     trains and depots answer each other's roll calls.
+ * @param hasNeighbours whether this is a train that links with other trains. Any two such trains may have met, so they answer
+ *     each other's roll calls. Release 0.4.0 neither sets it nor passes it on.
  */
 public record Member(
         Role role,
@@ -43,7 +45,8 @@ public record Member(
         String certificate,
         List<String> contacts,
         List<String> metAddresses,
-        boolean mayMeetAny) {
+        boolean mayMeetAny,
+        boolean hasNeighbours) {
     public static final int MOST_CONTACTS = 512;
 
     /** For each counter. Only a made-up entry comes near it. */
@@ -66,6 +69,7 @@ public record Member(
                 certificate,
                 List.of(),
                 List.of(),
+                false,
                 false);
     }
 
@@ -101,7 +105,8 @@ public record Member(
                 certificate,
                 contacts,
                 metAddresses,
-                mayMeetAny);
+                mayMeetAny,
+                hasNeighbours);
     }
 
     public void writeTo(FieldWriter out) {
@@ -117,7 +122,8 @@ public record Member(
                 .string(10, certificate)
                 .values(11, contacts, (name, to) -> to.string(name))
                 .values(12, metAddresses, (address, to) -> to.string(address))
-                .flag(13, mayMeetAny);
+                .flag(13, mayMeetAny)
+                .flag(14, hasNeighbours);
     }
 
     public static Member readFrom(FieldReader in) {
@@ -134,7 +140,8 @@ public record Member(
                 readCertificate(in, 10),
                 in.values(11, MOST_CONTACTS, Clock::readWriter),
                 in.values(12, MOST_CONTACTS, ByteReader::string),
-                in.flag(13));
+                in.flag(13),
+                in.flag(14));
     }
 
     /** See {@link tideline.sync.host.Connection#certificate}. */

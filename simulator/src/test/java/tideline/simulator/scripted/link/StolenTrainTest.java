@@ -119,7 +119,7 @@ class StolenTrainTest extends Script {
                 "",
                 List.of(),
                 List.of(),
-                false);
+                false, false);
         var thief = new Thief(caller, Role.TRAIN, 1);
         thief.say(standings.getLast());
         thief.say(new StateMessage.RosterDigest(List.of()));
