@@ -351,7 +351,7 @@ class TidelineTest {
                 .mapToObj(n -> Integer.toBinaryString(n).replace("0", "Ab").replace("1", "BA"))
                 .collect(joining("\":0,\"", "{\"", "\":0}"));
         for (String value : List.of("{\"a\":".repeat(100_000) + "0" + "}".repeat(100_000), colliding)) {
-            replica.answers(200, record("D1").replace("\"body\":{}", "\"body\":" + value));
+            replica.answers(200, record("D1").replace("\"body\":{}", "\"body\":" + value) + "\n\n");
 
             Stored<Json> read = replica.client.export().toList().getFirst();
 

@@ -1,5 +1,6 @@
 package tideline.simulator.world;
 
+import java.util.HashSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,8 @@ public final class Operator {
     /** The lost writes that each replica was waiting for when it got a command. */
     private final Map<Machine, WriteSet> accepted = new HashMap<>();
 
+    private final Set<String> trusted = new HashSet<>();
+
     /** From the moment of healing. */
     public Operator(Fleet fleet) {
         this.fleet = fleet;
@@ -45,6 +48,10 @@ public final class Operator {
         }
         retireThieves();
         WriteSet lost = fleet.ledger().all().minus(fleet.losses().recoverable());
+        if (trustCarriersOfFreedWrites(lost)) {
+            nextLookMillis = fleet.nowMillis() + 1_000;
+            return true;
+        }
         List<Machine> stuck = fleet.machines().stream()
                 .filter(machine -> hasNewLoss(machine, awaitedBy(machine).within(lost)))
                 .toList();
@@ -61,6 +68,25 @@ public final class Operator {
         stuck.forEach(machine -> acceptLoss(machine, lost));
         nextLookMillis = fleet.nowMillis() + (stuck.isEmpty() ? 1_000 : PATIENCE_MILLIS);
         return !stuck.isEmpty();
+    }
+
+    /** A depot does not take a train's word that a write may do without lost ones, even after a command on that train. */
+    private boolean trustCarriersOfFreedWrites(WriteSet lost) {
+        boolean hasTrusted = false;
+        for (Machine depot : fleet.machinesThatAre(Role.DEPOT)) {
+            for (Wait wait : depot.status().waitingFor()) {
+                if (hasSteppedIn()
+                        && wait.reason() == Wait.Reason.SIGNATURE
+                        && wait.peer() instanceof String train
+                        && !train.startsWith(StolenTrain.NAME_PREFIX)
+                        && !parkedAt(depot).within(lost).isEmpty()
+                        && trusted.add(depot + "/" + train)) {
+                    depot.loop().run(() -> depot.replica().waiveSignatures(train));
+                    hasTrusted = true;
+                }
+            }
+        }
+        return hasTrusted;
     }
 
     private boolean hasNewLoss(Machine machine, WriteSet awaitedInVain) {

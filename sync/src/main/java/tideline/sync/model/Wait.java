@@ -75,6 +75,15 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                         .formatted(train, train));
     }
 
+    /** @param depot or its address, if nothing has ever answered there */
+    public static Wait forDepotWithCarriedWrites(String depot) {
+        return new Wait(
+                Reason.DEPOT,
+                depot,
+                "trains carry writes that only a depot can vouch for, so those and the trains' later writes are held back: "
+                        + forDepot(depot).message());
+    }
+
     public static Wait forTrustAt(String peer, String self) {
         return new Wait(
                 Reason.SIGNATURE,

@@ -90,6 +90,12 @@ public final class Roster {
         return byName.containsKey(name);
     }
 
+    /** Whether merging this would change anything. */
+    public boolean lacks(Listing news) {
+        Listing known = listingOf(news.name());
+        return !known.merge(news).equals(known);
+    }
+
     /** A train may have greeted a member whose own entry never arrived. */
     public boolean isAnybodysContact(String name) {
         return all().stream()

@@ -1,5 +1,8 @@
 package tideline.sync.roster;
 
+import static java.util.stream.Collectors.toSet;
+import java.util.stream.Stream;
+import java.util.Set;
 import java.util.List;
 import java.util.Optional;
 import tideline.sync.wire.Answer;
@@ -8,7 +11,8 @@ import tideline.sync.wire.Member;
 
 /**
  * What a replica believes of the roster from one train, which may have been stolen. A train carries its neighbours'
- * entries and answers, but it retires nobody and does not speak for depots.
+ * entries and answers, but it retires nobody and does not speak for depots. Where certificates prove names, a depot also
+ * does not let it speak for a train that lists a depot, since that train can speak for itself.
  */
 public final class TrainsNews {
     /** More than a yard has trains. The rest add themselves when they reach a depot. */
@@ -19,9 +23,12 @@ public final class TrainsNews {
 
     private final Roster roster;
     private final String train;
+    private final boolean wantsFirstHand;
     private int newNames;
 
-    public TrainsNews(Roster roster, String train) {
+    /** @param wantsFirstHand whether this is a depot, and certificates prove names */
+    public TrainsNews(Roster roster, String train, boolean wantsFirstHand) {
+        this.wantsFirstHand = wantsFirstHand;
         this.roster = roster;
         this.train = train;
     }
@@ -34,7 +41,7 @@ public final class TrainsNews {
                 .toList();
         boolean isOfAnother = !news.name().equals(train);
         if (disks.isEmpty()
-                || (isOfAnother && known.current().stream().anyMatch(Member::isDepot))
+                || (isOfAnother && (known.current().stream().anyMatch(Member::isDepot) || speaksForItself(known)))
                 || (isOfAnother && !roster.knows(news.name()) && ++newNames > MOST_NEW_NAMES)) {
             return Optional.empty();
         }
@@ -42,10 +49,15 @@ public final class TrainsNews {
     }
 
     public List<Answer> credible(List<Answer> answers) {
-        List<Long> depots = roster.depotNames().stream()
-                .flatMap(name -> roster.disksOf(name).stream())
-                .map(Member::disk)
-                .toList();
-        return answers.stream().filter(answer -> !depots.contains(answer.by())).toList();
+        Stream<Member> depots = roster.depotNames().stream().flatMap(name -> roster.disksOf(name).stream());
+        Stream<Member> trains = roster.all().stream()
+                .filter(listing -> speaksForItself(listing) && !listing.name().equals(train))
+                .flatMap(listing -> listing.disks().stream());
+        Set<Long> others = Stream.concat(depots, trains).map(Member::disk).collect(toSet());
+        return answers.stream().filter(answer -> !others.contains(answer.by())).toList();
+    }
+
+    private boolean speaksForItself(Listing member) {
+        return wantsFirstHand && member.disks().stream().anyMatch(disk -> disk.mayMeetAny() && !member.isRetired(disk));
     }
 }

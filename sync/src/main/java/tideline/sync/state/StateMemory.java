@@ -148,6 +148,16 @@ public final class StateMemory {
         return depots;
     }
 
+    /** See {@link Joining#depotsOutOfReach}. */
+    public List<String> depotsOutOfReach() {
+        return joining.depotsOutOfReach();
+    }
+
+    /** See {@link Joining#dependsOnTrains}. */
+    public boolean dependsOnTrains() {
+        return joining.dependsOnTrains();
+    }
+
     public DepotRuns runs() {
         return runs;
     }

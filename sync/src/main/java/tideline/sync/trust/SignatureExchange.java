@@ -54,13 +54,10 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
         this.session = session;
         sender = new SignedMapSender(env, trust, session, session.link()::send);
         coder = new SignedMapCoder(session.heard().announcement().newest());
-        shown = new ShownMaps(
-                env,
-                session,
-                trust.sources(),
+        shown = new ShownMaps(trust, session,
                 trust.absentTrainsMaps().take(session.link().name()));
         check = new WriteCheck(env, session.link().name(), shown, trust.concurrentClocks());
-        stream = new StreamGuard(env, check, shown.counted(), directAuthor());
+        stream = new StreamGuard(env, check, shown.believed(), directAuthor());
         waitHere = new SignatureWait(writes -> () -> env.logged().covers(writes));
         waitAtPeer = new SignatureWait(this::watchAtPeer);
         trust.add(session, this);
@@ -134,6 +131,16 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
                 || parcel.blocks().stream().allMatch(block -> passes(check.unsignedAmong(block, author, removed)));
     }
 
+    /**
+     * Whether the peer's word will do for freeing a parcel from some of its needs. A thief could otherwise have a neighbour's
+     * write shown ahead of those that it followed.
+     *
+     * @param signer as for {@link #allows}
+     */
+    public boolean mayFree(@Nullable String signer) {
+        return !env.isDepot() || !isChecked() || signer == null || signer.equals(session.name());
+    }
+
     /** Whether the peer's unsettled writes must come as parcels, because its stream cannot prove them. */
     public boolean needsParcels(TickSet offered) {
         return isChecked() && (!env.isDepot() || !stream.unsigned().isEmpty() || hasCarriedUnsigned(offered));
@@ -157,6 +164,9 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
 
     @Override
     public void listWaits(Consumer<Wait> waits) {
+        if (!trust.depotsOutOfReach().isEmpty() && !unsigned().isEmpty() && shown.awaitDepots(unsigned())) {
+            trust.depotsOutOfReach().forEach(depot -> waits.accept(Wait.forDepotWithCarriedWrites(depot)));
+        }
         if (waitHere.isLasting(env.nowMillis())) {
             waits.accept(Wait.forSignaturesFrom(session.name()));
         }
@@ -196,7 +206,7 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
         return offered
                 .minus(env.logged())
                 .lastTags()
-                .notPlainlyIn(shown.counted().byAnybody())
+                .notPlainlyIn(shown.believed().byAnybody())
                 .heads()
                 .stream()
                 .anyMatch(last -> !Clock.isBound(last.clock(), session.link().name()));
@@ -243,7 +253,7 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
         if (!unsigned.isEmpty() && env.nowMillis() >= nextAskMillis) {
             nextAskMillis = env.nowMillis() + ASK_INTERVAL_MILLIS;
             // Writes that a pending map covers have their signatures, and wait only for the usual sources.
-            if (!shown.arePending(unsigned)) {
+            if (!shown.arePending(unsigned) && !shown.awaitDepots(unsigned)) {
                 session.link().send(new SignatureWanted(unsigned));
                 waitHere.noteAsked(unsigned, env.nowMillis());
             }

@@ -1,5 +1,6 @@
 package tideline.sync.trust;
 
+import tideline.sync.state.StateMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -32,6 +33,8 @@ public final class Trust {
     private final List<WaitSource> exchanges = new ArrayList<>();
     private volatile List<Wait> waits = List.of();
     private boolean hasTicked;
+    private List<String> depotsOutOfReach = List.of();
+    private long allInReachSinceMillis = Long.MAX_VALUE;
 
     public Trust(Environment env, UnsettledWrites unsettled, Supplier<ReplicaState> state) {
         this.state = state;
@@ -45,11 +48,17 @@ public final class Trust {
     }
 
     /** Says what this replica supports. A depot that is level knows all the members, and raises the level if they all allow. */
-    public void tick(Roster roster, OwnEntry own) {
-        waits = exchanges.stream().mapMulti(WaitSource::listWaits).toList();
+    public void tick(StateMemory memory) {
+        OwnEntry own = memory.own();
+        if (env.isDepot()) {
+            depotsOutOfReach = memory.depotsOutOfReach();
+            allInReachSinceMillis =
+                    depotsOutOfReach.isEmpty() ? Math.min(allInReachSinceMillis, env.nowMillis()) : Long.MAX_VALUE;
+        }
+        waits = exchanges.stream().mapMulti(WaitSource::listWaits).distinct().toList();
         own.supportFeatureLevel(FeatureLevel.supported(env));
         if (env.isDepot() && own.isLevel()) {
-            review.review(roster);
+            review.review(memory.roster());
         }
         if (!hasTicked && !env.isDepot() && level() == 0 && env.signatures() instanceof Signatures signatures) {
             carried.signOwnWrites(signatures);
@@ -69,6 +78,20 @@ public final class Trust {
 
     public Waivers waivers() {
         return waivers;
+    }
+
+    /** On a depot, as of the last tick. */
+    List<String> depotsOutOfReach() {
+        return depotsOutOfReach;
+    }
+
+    /** The greatest long while some depot is out of reach. */
+    long allInReachSinceMillis() {
+        return allInReachSinceMillis;
+    }
+
+    boolean isOnlyDepot() {
+        return unsettled.isOnlyDepot();
     }
 
     boolean isLaggingDepot() {

@@ -28,7 +28,7 @@ final class WriteCheck {
     WriteCheck(Environment env, String train, ShownMaps shown, ConcurrentClocks concurrent) {
         this.env = env;
         this.train = train;
-        signed = shown.counted();
+        signed = shown.believed();
         this.concurrent = concurrent;
         ownClocks = new OwnClocks(env.lineage());
         removals = new RemovalCheck(env, shown, clock -> ownClocks.isOwn(train, clock, null));

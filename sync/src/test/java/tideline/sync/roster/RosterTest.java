@@ -88,7 +88,7 @@ class RosterTest {
     void aTrainCanNeitherRetireNorSpeakForADepot() {
         roster.merge(Listing.of("depot-1", member(Role.DEPOT, 1, 1, 10, false)));
         roster.merge(Listing.of("train-1", member(Role.TRAIN, 2, 1, 10, false)));
-        var news = new TrainsNews(roster, "stolen");
+        var news = new TrainsNews(roster, "stolen", false);
 
         List.of(
                         new Listing("depot-1", List.of(), 99),
@@ -107,7 +107,7 @@ class RosterTest {
 
     @Test
     void oneTrainAddsOnlyAsManyNamesAsAYardCouldHave() {
-        var news = new TrainsNews(roster, "stolen");
+        var news = new TrainsNews(roster, "stolen", false);
 
         IntStream.range(0, 5_000)
                 .mapToObj(i -> news.credible(Listing.of("made-up-" + i, member(Role.TRAIN, i, 1, 1, false))))

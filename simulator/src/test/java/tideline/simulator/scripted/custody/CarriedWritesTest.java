@@ -57,7 +57,7 @@ class CarriedWritesTest extends BadLinkScript {
     }
 
     @RepeatedTest(SEEDS)
-    void staysOfTwoSecondsDeliverADeadDepotsWrite() {
+    void staysOfTwoSecondsDeliverARetiredDepotsWrite() {
         Runnable meet = keepATrainFromOneOfThreeDepots();
         fleet.network().separate(source, depot);
         fleet.network().separate(source, fleet.at("depot-2"));
@@ -66,6 +66,7 @@ class CarriedWritesTest extends BadLinkScript {
         source.kill();
         save(carrier, 1);
         fleet.runFor(ofSeconds(30));
+        fleet.retire("depot-3", depot);
         resetEvery(ofSeconds(2), NetworkRoute.FAST);
         meet.run();
 

@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.link;
 
+import tideline.sync.model.Role;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -23,7 +24,7 @@ class SeededTrainTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void fromADepotThatStaysCutOff() {
+    void fromADepotThatStaysCutOffAndIsRetired() {
         fleet.issueCertificates();
         List<Machine> depots = addDepots(2);
 
@@ -53,6 +54,9 @@ class SeededTrainTest extends Script {
         writeWhileCutOff(source);
         DiskImage backup = DiskImage.restoredFromBackupOf(source, "seeded");
         source.kill();
+        if (source.settings().role() == Role.DEPOT) {
+            retireAt(depot, source.toString());
+        }
         Machine seeded = fleet.addTrain("seeded", "depot-1");
         seeded.restore(backup);
         seeded.start();

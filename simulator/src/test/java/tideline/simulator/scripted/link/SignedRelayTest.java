@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.link;
 
+import tideline.sync.model.Role;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -41,7 +42,7 @@ class SignedRelayTest extends Script {
         runUntilCaughtUp(train);
         train.cutPower();
 
-        goToTheFarDepot();
+        goToTheFarDepotUntilItGivesUpTheOthers();
 
         fleet.runUntil(() -> far.shown().containsAll(train.held()));
         assertTrue(far.shown().containsAll(near.held()));
@@ -56,7 +57,7 @@ class SignedRelayTest extends Script {
         back.run();
         runUntilCaughtUp(train);
 
-        goToTheFarDepot();
+        goToTheFarDepotUntilItGivesUpTheOthers();
 
         fleet.runUntil(() -> far.shown().containsAll(near.held()));
         finish();
@@ -87,7 +88,7 @@ class SignedRelayTest extends Script {
         loseSignedMaps();
         fleet.runFor(ofSeconds(15));
 
-        goToTheFarDepot();
+        goToTheFarDepotUntilItGivesUpTheOthers();
 
         fleet.runUntil(() -> far.shown().containsAll(near.held()));
         finish();
@@ -156,7 +157,6 @@ class SignedRelayTest extends Script {
         fleet.runUntil(() -> far.shown().containsAll(train.held()));
     }
 
-    @ExpectedToFail(bug = "N363", saying = "a write is shown without writes that it followed")
     @RepeatedTest(SEEDS)
     void aCarrierCannotFreeANeighboursWriteFromWhatItFollowed() {
         fleet.issueCertificates();
@@ -222,7 +222,7 @@ class SignedRelayTest extends Script {
         assertEquals(1, snapshotsInstalled());
         fleet.runFor(BEYOND_RETENTION);
 
-        goToTheFarDepot();
+        goToTheFarDepotUntilItGivesUpTheOthers();
 
         fleet.runUntil(() -> far.shown().containsAll(near.held()));
     }
@@ -446,6 +446,18 @@ class SignedRelayTest extends Script {
     private void loseSignedMaps() {
         train.loseSignedMaps();
         train.start();
+    }
+
+    /** Until then it cannot tell these writes from a thief's, which would differ from those that the others hold. */
+    private void goToTheFarDepotUntilItGivesUpTheOthers() {
+        goToTheFarDepot();
+        fleet.runFor(ofSeconds(45));
+        assertFalse(far.held().containsAll(near.held()));
+        assertEquals(0, train.status().unsentWrites());
+
+        fleet.machinesThatAre(Role.DEPOT).stream()
+                .filter(depot -> depot != far)
+                .forEach(depot -> fleet.retire(depot.settings().name(), far));
     }
 
     private void goToTheFarDepot() {

@@ -78,7 +78,6 @@ class StolenTrainTest extends Script {
         finish();
     }
 
-    @ExpectedToFail(bug = "N362", saying = "the forged answer counts")
     @RepeatedTest(SEEDS)
     void aThiefCannotAnswerARollCallForAnotherTrain() {
         Map<String, Listing> roster = waitForTheAbsentTrain();
@@ -94,7 +93,6 @@ class StolenTrainTest extends Script {
         assertTrue(caller.status().waitingFor().contains(Wait.forAnswer("train-1")), "the forged answer counts");
     }
 
-    @ExpectedToFail(bug = "N362", saying = "the forged entry counts")
     @RepeatedTest(SEEDS)
     void norCanItListThatTrainUnderADiskThatIsNeverAsked() {
         List<Message> standings = new ArrayList<>();

@@ -1,5 +1,7 @@
 package tideline.simulator.scripted.recovery;
 
+import tideline.sync.model.Wait;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -16,7 +18,7 @@ import tideline.simulator.world.Machine;
 
 /**
  * Under TLS, a depot's write is lost for good. A scrapped train's signed write followed it, and a carrier has that parked.
- * An operator accepts the loss at the carrier, and nowhere else.
+ * An operator accepts the loss at the carrier, and then tells the depot to trust the train that its status names.
  */
 class LossAcceptedAtATrainTest extends Script {
     private static final Field LIMIT = Field.of("limit", "40");
@@ -74,7 +76,7 @@ class LossAcceptedAtATrainTest extends Script {
         parkAt(depot);
         parkAt(neighbour);
         freeAtTheCarrierAfter(() -> fleet.network().separate(carrier, depot));
-        fleet.runFor(ofSeconds(60));
+        trustTheTrainThatTheDepotNames();
 
         assertNotNull(read(depot, "parked"));
     }
@@ -97,9 +99,18 @@ class LossAcceptedAtATrainTest extends Script {
         save(carrier, Op.PUT, Merge.KEEP, "later", LIMIT);
     }
 
+    private void trustTheTrainThatTheDepotNames() {
+        fleet.runFor(ofSeconds(30));
+        assertNull(read(depot, "parked"));
+        Wait wait = depot.status().waitingFor().getFirst();
+        assertEquals(Wait.forSignaturesFrom(wait.peer()), wait);
+        depot.loop().run(() -> depot.replica().waiveSignatures(wait.peer()).orElseThrow());
+        fleet.runFor(ofSeconds(30));
+    }
+
     private void assertShownWithinAMinute() {
         fleet.endFaults();
-        fleet.runFor(ofSeconds(60));
+        trustTheTrainThatTheDepotNames();
 
         assertEquals(carrier.shown(), depot.shown(), fleet::toString);
         assertNotNull(read(depot, "parked"));

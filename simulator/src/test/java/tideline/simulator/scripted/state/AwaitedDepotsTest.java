@@ -130,10 +130,13 @@ class AwaitedDepotsTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aNewDepotAndANewTrainDoNotWaitForADeadDepot() {
+    void aNewDepotAndANewTrainWhoseNamesAreSaidToBeNewDoNotWaitForADeadDepot() {
         addDepotsOfWhichTheSecondIsDead();
 
-        become(CURRENT, fleet.addDepot("depot-5", "depot-2", "depot-3"), fleet.addTrain("train-1", "depot-1"));
+        Machine depot = fleet.addDepot("depot-5", "depot-2", "depot-3");
+        Machine train = fleet.addTrain("train-1", "depot-1");
+
+        become(CURRENT, sayNameIsNew(depot), sayNameIsNew(train));
     }
 
     @RepeatedTest(SEEDS)

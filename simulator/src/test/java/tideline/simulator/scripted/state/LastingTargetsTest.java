@@ -92,7 +92,7 @@ class LastingTargetsTest extends StateScript {
         fleet.converge();
         partHolderFromOtherDepots();
         saveBacklog(holder);
-        train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        train = sayNameIsNew(fleet.addTrain("train-1", "depot-1", "depot-2"));
         arrive = fleet.network().separate(train, depots.get(1));
 
         runUntilHandshakeEnds();
@@ -135,7 +135,7 @@ class LastingTargetsTest extends StateScript {
         Runnable exit = fleet.network().isolate(holder);
         wipe(holder);
         saveBacklog(holder);
-        fleet.addDepot("depot-4", "depot-3");
+        sayNameIsNew(fleet.addDepot("depot-4", "depot-3"));
         fleet.runFor(ofSeconds(12));
         fleet.network().setRoute(holder, between, new NetworkRoute(200, 1, 64 * 1024));
         exit.run();

@@ -44,7 +44,7 @@ class UnrecordedMembersTest extends StateScript {
     void whileADepotIsDownANewTrainJoinsOnceAnOperatorSaysThatItsNameIsNew() {
         Machine train = addTrainWhileADepotIsDown();
 
-        train.restartWith(train.settings().withNewName(true));
+        sayNameIsNew(train);
 
         become(CURRENT, train);
     }
