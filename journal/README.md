@@ -28,6 +28,8 @@ What older pages call a *removal* is now a tombstone.
 - [A new disk refuses keys that may be retries](retry-window.md)
 - [Hearing from every possible holder before a loss is accepted](hearing-every-holder.md)
 - [What a train must prove](signatures.md)
+- [A depot believes a train only about itself](believing-trains.md)
+- [Asking everybody who could have been met](asking-everybody.md)
 - [Forks in place of disputes](forks.md). It **supersedes** [disputed tags](disputed-tags.md).
 - [A release to upgrade from, and messages that can grow](link-features.md)
 - [Random seeds that still fail](failing-seeds.md)

@@ -11,6 +11,7 @@ None of the gains was measured, since each is a matter of safety and not of spee
 | `export --overwrite` | The file may be the only copy of older data. | [L15](bugs/L15-export-is-renamed-before-it-is-on-disk.md) |
 | `--allow-partial`, and its equivalent in each client | A restoring replica may deny a record that exists. | [L6](bugs/L6-restoring-replica-answers-with-nothing.md) |
 | `serve --fleet` | Only the operator knows the fleet's name. | [S10](bugs/S10-stolen-train-names-depots-apart.md) |
+| `serve --new-name` | Only a depot that is down may know that the name has had another disk. | [Asking everybody](asking-everybody.md) |
 | `serve --new-fleet` | A depot cannot tell a new fleet from a lost disk. | [W6](bugs/W6-empty-depot-founds-a-fleet-beside-the-data.md) |
 | `serve --http-tls` | Every client must then trust the fleet's authority. | [S11](bugs/S11-revoked-key-collects-admin-token.md) |
 | `serve --isolated` | Such a replica never converges. | [The list of bugs](bugs.md), under the flag's name |

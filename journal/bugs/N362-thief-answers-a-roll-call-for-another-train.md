@@ -1,6 +1,6 @@
 # N362. A thief answers a roll call for another train
 
-Status: open
+Status: partly mended
 
 Found by: a model that listed the known issues. It has been reproduced in the simulator, and not on real processes.
 
@@ -23,3 +23,7 @@ In [this patch](../attempts/N362-own-answers-only.patch), a replica takes from a
 ## Test
 
 `StolenTrainTest.aThiefCannotAnswerARollCallForAnotherTrain` and `norCanItListThatTrainUnderADiskThatIsNeverAsked` are expected to fail.
+
+## Since 0.5.0
+
+[A depot now believes a train only about itself](../believing-trains.md), and both tests pass. A thief can still answer for a train that lists no depot, and to a neighbour.

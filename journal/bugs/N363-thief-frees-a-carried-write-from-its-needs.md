@@ -1,6 +1,6 @@
 # N363. A thief has a carried write shown ahead of the writes that it followed
 
-Status: open
+Status: partly mended
 
 Found by: the model that fixed [N90](N90-loss-accepted-at-a-train-does-not-reach-its-depot.md), as that fix's cost. It has been reproduced in the simulator, and not on real processes.
 
@@ -25,3 +25,7 @@ But a loss is often accepted because a depot is gone. In the patch's new test an
 ## Test
 
 `SignedRelayTest.aCarrierCannotFreeANeighboursWriteFromWhatItFollowed` is expected to fail.
+
+## Since 0.5.0
+
+[A depot now believes a train only about itself](../believing-trains.md), and the test passes. That undoes the single command of N90 under TLS. Neighbours still believe the carrier.

@@ -35,3 +35,7 @@ A freed parcel's signature field is longer by a map. Earlier builds take such a 
 ## What is left
 
 A signed parcel that mixes clocks loses its signature if only some of its clocks can be freed. A replica also takes only the first freed version of a write. If that one is stuck behind a second loss, the command is needed there too. No run has shown either case.
+
+## Since 0.5.0
+
+Under TLS a depot [ignores needs that a carrier has lowered](../believing-trains.md), so the operator must also run `accept-loss --trust` there, as the status says.

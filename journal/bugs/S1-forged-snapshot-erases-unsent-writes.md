@@ -2,8 +2,8 @@
 
 Status: partly mended
 
-Scripts: `thief-alters-signed-writes-at-a-cut-off-depot`
-Regression scripts: `forged-tags-meet-confirmed-writes depot-writes-short`
+Scripts: none
+Regression scripts: `thief-alters-signed-writes-at-a-cut-off-depot`, `forged-tags-meet-confirmed-writes depot-writes-short`
 
 Found by: the owner's list of bugs, and then the helpers who attacked its mends.
 
@@ -188,3 +188,5 @@ A running writer knows where each of its clocks ended. If a whole snapshot claim
 ## Since 0.5.0
 
 [This release always demands signatures](../older-builds.md), so the cases below feature level 1 are gone, and `ForgedClaims` and `ClosedClocks` with them.
+
+[A depot now believes a train only about itself](../believing-trains.md), so `thief-alters-signed-writes-at-a-cut-off-depot` passes. What is left needs a neighbour, or a fleet in which no depot has the writes.

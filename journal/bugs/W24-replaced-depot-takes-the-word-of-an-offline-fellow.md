@@ -107,3 +107,7 @@ A roll call asks a train of 0.3.0 only while it is linked, so a wiped depot can 
 - The wrong answer stayed if another replica had listed the train first, since `PreviousMembers.copy` never marks an existing stand-in.
 
 We undid it, since depots that refuse reads without end were the commoner harm. A next attempt must bound which names count, and let an earlier depot's fleet view answer.
+
+## Since 0.5.0
+
+[An empty disk now hears from every depot](../asking-everybody.md) before it takes its name for new, and trains with neighbours ask each other. A member that only the lost disk knew is still not asked, which the script shows.

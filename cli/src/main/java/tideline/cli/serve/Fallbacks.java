@@ -36,7 +36,9 @@ final class Fallbacks implements IParameterPreprocessor {
             String flag = option.longestName();
             String value = environment.getOrDefault(variable(flag), "");
             value = value.isEmpty() ? file.value(flag.substring(2)) : value;
-            if (value != null && valueOf(flag, given) == null && !ServeCommand.ONLY_ON_THE_COMMAND_LINE.contains(flag)) {
+            if (value != null
+                    && valueOf(flag, given) == null
+                    && !ServeCommand.ONLY_ON_THE_COMMAND_LINE.contains(flag)) {
                 missing.add(flag + "=" + (option.type() == boolean.class ? ConfigFile.asBoolean(value) : value));
             }
         }

@@ -59,6 +59,16 @@ class FallbacksTest {
     }
 
     @Test
+    void aNameIsSaidToBeNewOnTheCommandLineAlone() throws Exception {
+        assertEquals(List.of(), Fallbacks.missingArguments(List.of(), serve, Map.of("TIDELINE_NEW_NAME", "1")));
+
+        Path file = Files.writeString(dir.resolve("conf"), "new-name = true\n");
+        assertThrows(
+                ParameterException.class,
+                () -> Fallbacks.missingArguments(List.of("--config=" + file), serve, Map.of()));
+    }
+
+    @Test
     void aMisspeltSettingIsNotPassedOver() throws Exception {
         Path file = Files.writeString(dir.resolve("conf"), "log-retension = 1h\n");
         var environment = Map.of("TIDELINE_CONFIG", file.toString());

@@ -1,6 +1,5 @@
 package tideline.server.upgrade;
 
-import tideline.sync.wire.NameMessage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +28,7 @@ import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.NameMessage;
 import tideline.sync.wire.ParcelMessage;
 import tideline.sync.wire.ReceiptMessage;
 import tideline.sync.wire.ReportChanges;
@@ -130,7 +130,20 @@ final class MessageSpecimens {
             new StateMessage.Listings(List.of(new Listing(
                     "a",
                     List.of(new Member(
-                            Role.TRAIN, -1, 2, 3, 4, true, true, true, 1, "1f ca", List.of("b"), List.of(), false, false)),
+                            Role.TRAIN,
+                            -1,
+                            2,
+                            3,
+                            4,
+                            true,
+                            true,
+                            true,
+                            1,
+                            "1f ca",
+                            List.of("b"),
+                            List.of(),
+                            false,
+                            false)),
                     2))),
             new StateMessage.Unmet(new Target("a", 3, 0, "1f ca", ClockMap.of(List.of(new Tag(2, 301))))),
             new StateMessage.Answers(List.of(new Answer(-1, 2, true)), ClockMap.of(List.of(new Tag(2, 301)))),

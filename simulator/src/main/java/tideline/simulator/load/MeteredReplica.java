@@ -138,7 +138,8 @@ final class MeteredReplica implements Processors, Signatures {
                         certificateOf(name),
                         isDepot ? List.of() : sorted,
                         isDepot ? sorted : List.of(),
-                        true, false));
+                        true,
+                        false));
     }
 
     static String certificateOf(String name) {

@@ -115,9 +115,10 @@ public final class NameChecks {
                 NameChecks.this.tick();
             }
             seen = unheard;
-            List<String> left = (told == null ? unheard : told).stream()
-                    .filter(name -> unheard.contains(name) && !name.equals(session.name()))
-                    .toList();
+            List<String> left = (told == null ? unheard : told)
+                    .stream()
+                            .filter(name -> unheard.contains(name) && !name.equals(session.name()))
+                            .toList();
             if (!left.equals(told)) {
                 told = left;
                 isOwed = !left.isEmpty();

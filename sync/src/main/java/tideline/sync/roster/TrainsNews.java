@@ -1,10 +1,11 @@
 package tideline.sync.roster;
 
 import static java.util.stream.Collectors.toSet;
-import java.util.stream.Stream;
-import java.util.Set;
+
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import tideline.sync.wire.Answer;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;

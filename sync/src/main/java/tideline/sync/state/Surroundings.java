@@ -1,8 +1,8 @@
 package tideline.sync.state;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What the links say at this moment, as far as it bears on the state. */
 public interface Surroundings {

@@ -83,8 +83,11 @@ final class ShownMaps {
 
     void review() {
         while (pending.peek() instanceof Pending next
-                && trust.sources().stream().filter(this::isBetterSource).allMatch(source -> hasHadItsChance(source, next))) {
-            if (keep(pending.remove().signed(), counted) && !env.logged().covers(next.signed().writes())) {
+                && trust.sources().stream()
+                        .filter(this::isBetterSource)
+                        .allMatch(source -> hasHadItsChance(source, next))) {
+            if (keep(pending.remove().signed(), counted)
+                    && !env.logged().covers(next.signed().writes())) {
                 append(next, awaitingDepots);
             }
         }
@@ -129,8 +132,8 @@ final class ShownMaps {
 
     private static boolean cover(Deque<Pending> maps, ClockMap tags) {
         return tags.heads().stream()
-                .allMatch(
-                        tag -> maps.stream().anyMatch(map -> map.signed().writes().headTick(tag.clock()) >= tag.tick()));
+                .allMatch(tag ->
+                        maps.stream().anyMatch(map -> map.signed().writes().headTick(tag.clock()) >= tag.tick()));
     }
 
     /** An operator who accepts a loss has said not to wait for absent depots. */

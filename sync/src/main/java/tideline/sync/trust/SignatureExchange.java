@@ -54,8 +54,8 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
         this.session = session;
         sender = new SignedMapSender(env, trust, session, session.link()::send);
         coder = new SignedMapCoder(session.heard().announcement().newest());
-        shown = new ShownMaps(trust, session,
-                trust.absentTrainsMaps().take(session.link().name()));
+        shown = new ShownMaps(
+                trust, session, trust.absentTrainsMaps().take(session.link().name()));
         check = new WriteCheck(env, session.link().name(), shown, trust.concurrentClocks());
         stream = new StreamGuard(env, check, shown.believed(), directAuthor());
         waitHere = new SignatureWait(writes -> () -> env.logged().covers(writes));

@@ -1,6 +1,5 @@
 package tideline.sync.trust;
 
-import tideline.sync.state.StateMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -12,7 +11,7 @@ import tideline.sync.link.Session;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Wait;
 import tideline.sync.roster.OwnEntry;
-import tideline.sync.roster.Roster;
+import tideline.sync.state.StateMemory;
 
 /** What all of a replica's links share about signatures. On the loop. */
 public final class Trust {

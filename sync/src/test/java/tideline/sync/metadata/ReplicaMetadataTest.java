@@ -21,7 +21,20 @@ import tideline.sync.wire.Target;
 class ReplicaMetadataTest {
     private static final ClockMap WRITES = ClockMap.of(List.of(new Tag(-5, 7), new Tag(9, 300)));
     private static final Member TRAIN = new Member(
-            Role.TRAIN, -3, 2, 9, 0, true, false, false, 1, "a1", List.of("depot-1"), List.of("yard:7400"), true, false);
+            Role.TRAIN,
+            -3,
+            2,
+            9,
+            0,
+            true,
+            false,
+            false,
+            1,
+            "a1",
+            List.of("depot-1"),
+            List.of("yard:7400"),
+            true,
+            false);
 
     private final ReplicaMetadata metadata = new ReplicaMetadata(
             new Membership(Membership.Stage.COMMITTED, null, List.of(1L)),

@@ -99,7 +99,8 @@ class RollCallsTest {
     @Test
     void norIsItIfTheSuccessorsClockIsSlow() {
         roster.merge(Listing.of(
-                "depot-2", new Member(Role.DEPOT, 21, 2, 9, 0, false, true, true, 1, "", List.of(), List.of(), false, false)));
+                "depot-2",
+                new Member(Role.DEPOT, 21, 2, 9, 0, false, true, true, 1, "", List.of(), List.of(), false, false)));
         roster.merge(Listing.of("depot-2", member(Role.DEPOT, 22, 2, 3, false)));
         awaits("depot-2", "near");
 

@@ -131,7 +131,8 @@ class RosterTest {
     private static Listing trainListing(long disk, boolean mayMeetAny) {
         return Listing.of(
                 "train-1",
-                new Member(Role.TRAIN, disk, 1, 1, 0, true, false, false, 1, "", List.of(), List.of(), mayMeetAny, false));
+                new Member(
+                        Role.TRAIN, disk, 1, 1, 0, true, false, false, 1, "", List.of(), List.of(), mayMeetAny, false));
     }
 
     static Member member(Role role, long disk, long generation, long sequence, boolean isCalling, String... contacts) {
@@ -148,6 +149,7 @@ class RosterTest {
                 "",
                 List.of(contacts),
                 List.of(),
-                false, false);
+                false,
+                false);
     }
 }

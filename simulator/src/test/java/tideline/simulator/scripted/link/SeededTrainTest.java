@@ -1,6 +1,5 @@
 package tideline.simulator.scripted.link;
 
-import tideline.sync.model.Role;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -12,6 +11,7 @@ import tideline.log.outbox.Parcel;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.sync.model.Role;
 
 /** Under TLS, a train that is seeded from another member's backup can deliver the writes that only that member had. */
 class SeededTrainTest extends Script {

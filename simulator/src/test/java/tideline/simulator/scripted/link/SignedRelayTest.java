@@ -1,6 +1,5 @@
 package tideline.simulator.scripted.link;
 
-import tideline.sync.model.Role;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -16,7 +15,6 @@ import tideline.log.outbox.Parcel;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
@@ -25,6 +23,7 @@ import tideline.sync.custody.ParcelSeal;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Role;
 import tideline.sync.model.Wait;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.ParcelMessage;

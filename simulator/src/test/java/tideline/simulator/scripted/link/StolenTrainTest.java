@@ -12,7 +12,6 @@ import java.util.Map;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.clock.ClockMap;
 import tideline.simulator.model.Violation;
-import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Forgery;
@@ -117,7 +116,8 @@ class StolenTrainTest extends Script {
                 "",
                 List.of(),
                 List.of(),
-                false, false);
+                false,
+                false);
         var thief = new Thief(caller, Role.TRAIN, 1);
         thief.say(standings.getLast());
         thief.say(new StateMessage.RosterDigest(List.of()));

@@ -1,10 +1,9 @@
 package tideline.simulator.scripted.recovery;
 
-import tideline.sync.model.Wait;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,6 +14,7 @@ import tideline.record.Op;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.sync.model.Wait;
 
 /**
  * Under TLS, a depot's write is lost for good. A scrapped train's signed write followed it, and a carrier has that parked.

@@ -548,7 +548,7 @@ class RollCallTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aNewTrainIsServedAtADepotThatIsCutOff() {
+    void aTrainWhoseNameIsSaidToBeNewIsServedAtADepotThatIsCutOff() {
         List<Machine> depots = addDepots(2);
         fleet.converge();
         save(depots.getLast(), 5);
@@ -556,7 +556,7 @@ class RollCallTest extends StateScript {
         fleet.network().isolate(depots.getFirst());
         fleet.runFor(ofSeconds(12));
 
-        Machine train = fleet.addTrain("train-1", "depot-2");
+        Machine train = sayNameIsNew(fleet.addTrain("train-1", "depot-2"));
 
         become(OFFLINE, train);
         assertEquals(5, train.shown().size());
