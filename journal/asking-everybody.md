@@ -26,7 +26,7 @@ The cost is that a wiped train with neighbours waits for every other such train,
 
 ## Figures
 
-FIGURES
+Founding a simulated mesh of 60 depots and 240 trains took 0.3 s of simulated time. The check sent 3,780 of its 127,770 messages, which is one for each end of each link between depots and one for each train. So 2,340 trains should add 2,100 more. We did not found the full fleet in the simulator.
 
 ## What is left
 

@@ -22,13 +22,13 @@ The rules apply only under TLS, since a thief could otherwise take any name.
 
 ## What it costs
 
-DEAD
+`DeadDepotTest` kills one of four depots while only its trains have its last writes. On three seeds, the slowest write of those trains was confirmed by another depot after 1.2, 1.3 and 1.2 s, and the other depots' trains were `current` at every sample.
 
 A dead depot's last writes, and the later writes of the trains that carry them, stay hidden until it is back or retired. That is the real price, and the status names the depot. If depots signed the parcels of their own unsettled writes, as trains do for neighbours, most of that wait would go. It is the first thing to try.
 
 We expected a second `accept-loss` on the depot to free a carried parcel. It waits for the carrier to be heard, and the carrier's stream waits at that very write. The way out is `accept-loss --trust`, which both ends' status already names.
 
-Ten scripted cases expected the old trust. Six expected delivery to a depot while another was away, and now retire that one first. Three expected N90's single command. One more, and two set-ups, added a member while a depot was down, and now give `--new-name`.
+Eleven scripted cases expected the old trust. Six expected delivery to a depot while another was away, and now retire that one first. Three expected N90's single command. Two more, and three set-ups, added a member while a depot was down, and now give `--new-name`.
 
 ## What is left
 

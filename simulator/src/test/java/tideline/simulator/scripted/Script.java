@@ -84,6 +84,12 @@ public abstract class Script {
         return fleet.addDepot("settling-depot", peer);
     }
 
+    /** As {@code --new-name}, with which a member can join while some depot is out of reach. */
+    public Machine sayNameIsNew(Machine machine) {
+        machine.restartWith(machine.settings().withNewName(true));
+        return machine;
+    }
+
     /** Runs until a replica has released every parcel. */
     public void runUntilOutboxIsEmpty(Machine machine) {
         fleet.runUntil(() -> machine.status().outbox().outboxBytes() == 0);

@@ -30,12 +30,6 @@ abstract class StateScript extends Yard {
                 .toList();
     }
 
-    /** As {@code --new-name}, with which a member can join while some depot is out of reach. */
-    Machine sayNameIsNew(Machine machine) {
-        machine.restartWith(machine.settings().withNewName(true));
-        return machine;
-    }
-
     void wipe(Machine machine) {
         machine.restore(DiskImage.blank());
         machine.start();

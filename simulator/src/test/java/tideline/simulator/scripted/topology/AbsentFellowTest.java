@@ -307,7 +307,7 @@ class AbsentFellowTest extends Script {
         fleet.scrap(fleet.at("depot-3"));
         fleet.limitLogs(new LogLimits(RETENTION.toMillis(), 1 << 30, 2_000));
         Machine fellow = fleet.addDepot("depot-3", "depot-2");
-        addSettlingDepot("depot-3");
+        sayNameIsNew(addSettlingDepot("depot-3"));
         fleet.runFor(ofSeconds(10));
         // It waits for the lost depot, which must stay unretired for the sake of depot-2.
         fellow.acceptLossWithout("depot-1", "witness");
