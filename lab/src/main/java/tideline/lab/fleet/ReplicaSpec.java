@@ -80,7 +80,7 @@ public record ReplicaSpec(
         return certify(name, Role.TRAIN, authority);
     }
 
-    private static Path certify(String name, Role role, CertificateAuthority authority) throws IOException {
+    public static Path certify(String name, Role role, CertificateAuthority authority) throws IOException {
         try {
             return authority
                     .issue(name, new CertificateTerms.Request(role, null, Duration.ofDays(1)))

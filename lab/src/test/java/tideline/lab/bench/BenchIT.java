@@ -81,6 +81,14 @@ class BenchIT {
         assertTrue(bench("verdicts", "--writes=6000", "--asks=50").has("one_old_write_read_mb"));
     }
 
+    @Test
+    void stubTrainsFeedADepotTheWritesOfTheWholeFleet() throws IOException {
+        JsonNode report = bench("steady", "--held=6000", "--trains=3", "--seconds=2", "--bursts=1");
+
+        assertTrue(report.path("link_bytes_per_write").asDouble() > 0);
+        assertTrue(report.path("verified").asBoolean());
+    }
+
     private JsonNode bench(String... args) throws IOException {
         List<String> small = List.of("--assets=10000", "--rate=200", "--dir=" + dir);
         StringWriter out = new StringWriter();

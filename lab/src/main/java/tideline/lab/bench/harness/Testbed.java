@@ -18,6 +18,8 @@ import tideline.lab.measure.Progress;
 import tideline.lab.oracle.RecordOracle;
 import tideline.lab.workload.Workload;
 import tideline.server.certs.CertificateAuthority;
+import tideline.server.certs.Credentials;
+import tideline.sync.host.Signatures;
 import tideline.sync.model.Role;
 import tideline.testkit.link.LinkProxy;
 
@@ -75,6 +77,15 @@ public final class Testbed implements AutoCloseable {
 
     public Path certify(String name) throws IOException {
         return ReplicaSpec.certify(name, authority);
+    }
+
+    /** Those of a depot that never runs. */
+    public Signatures depotSignatures(String name) throws IOException {
+        try {
+            return new Credentials(ReplicaSpec.certify(name, Role.DEPOT, authority), name).signatures();
+        } catch (GeneralSecurityException e) {
+            throw new IOException(e);
+        }
     }
 
     /** Not yet started. */

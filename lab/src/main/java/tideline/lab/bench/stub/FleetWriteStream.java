@@ -13,6 +13,7 @@ import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.FixedRateCalls;
 import tideline.lab.workload.WriteHistory;
 import tideline.record.Write;
+import tideline.sync.host.Signatures;
 
 /**
  * Carries the prepared history on, live, over links to the depot. Writes sent through the depot's HTTP API would all
@@ -42,13 +43,14 @@ public final class FleetWriteStream implements AutoCloseable {
         this.testbed = testbed;
         this.history = past.history();
         this.lineage = past.lineage();
+        Signatures signatures = testbed.depotSignatures("other-depot");
         for (int i = 0; i < ownTrains; i++) {
-            var train = new StubUploader(testbed, past, depot, WriteHistory.writerName(i));
+            var train = new StubUploader(testbed, past, depot, WriteHistory.writerName(i), signatures);
             train.peer().follow(past.map());
             trains.put(WriteHistory.writerName(i), train);
             beat();
         }
-        this.restOfFleet = new StubUploader(testbed, past, depot, NAME);
+        this.restOfFleet = new StubUploader(testbed, past, depot, NAME, signatures);
         this.paced = new FixedRateCalls(BLOCKS_PER_SECOND, () -> {
             sendNext();
             return () -> {};
