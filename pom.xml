@@ -22,6 +22,7 @@
     <module>sync</module>
     <module>server</module>
     <module>client</module>
+    <module>mirror</module>
     <module>cli</module>
     <module>simulator</module>
     <module>lab</module>

@@ -10,6 +10,7 @@
   <dependencies>
     <dependency><groupId>tideline</groupId><artifactId>tideline-server</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tideline</groupId><artifactId>tideline-client</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>tideline</groupId><artifactId>tideline-mirror</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
     <dependency><groupId>de.siegmar</groupId><artifactId>fastcsv</artifactId><version>4.4.1</version></dependency>
     <dependency><groupId>org.apache.commons</groupId><artifactId>commons-compress</artifactId><version>1.28.0</version></dependency>

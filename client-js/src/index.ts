@@ -4,6 +4,7 @@ export { NoAnswer, NotSent, Refused } from "./errors.js";
 export type { Connection } from "./http.js";
 export type * from "./query.js";
 export type { components, paths } from "./schema.js";
+export type { SyncLine, SyncOptions } from "./sync.js";
 export { type FeedOptions, Tideline } from "./tideline.js";
 export type * from "./types.js";
 export type { Users } from "./users.js";

@@ -15,6 +15,7 @@ import {
 } from "./http.js";
 import type { Index } from "./query.js";
 import { type Bytes, download, linesOf, type OpenStream, overFetch, overWebSocket } from "./streams.js";
+import { sync, type SyncLine, type SyncOptions } from "./sync.js";
 import type {
   Answer,
   BatchLine,
@@ -100,6 +101,14 @@ export class Tideline {
       yield JSON.parse(line);
     }
     throw new NoAnswer("the answer was cut short");
+  }
+
+  /**
+   * The records of some ranges that have changed since a checkpoint. Commit the lines before each checkpoint together with
+   * it. After a failure, discard the rest, and sync again from that checkpoint, at any replica.
+   */
+  sync(options: SyncOptions): AsyncGenerator<SyncLine, void> {
+    return sync(this.#http, options);
   }
 
   /** The bytes of a backup as of one instant, for `tideline restore`. Needs admin access. */

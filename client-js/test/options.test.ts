@@ -90,6 +90,9 @@ function everyCall(replica: Tideline): Promise<unknown>[] {
     replica.conflicts({ ...many, collection: "notes" }).next(),
     replica.changes({ ...many, collection: "notes", from: "oldest" }).next(),
     replica.export(many).next(),
+    replica
+      .sync({ scope: ["notes"], checkpoint: "c", live: true, within: "scope", waitFor: "current", timeout: "1s" })
+      .next(),
     replica.users.list(read),
     replica.users.get("ann", read),
     replica.users.put("ann", { read: [], write: [], roles: [], admin: true, expires_at_millis: 1 }, keyed("u0")),

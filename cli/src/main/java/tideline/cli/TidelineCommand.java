@@ -32,6 +32,7 @@ import tideline.cli.data.FleetCommand;
 import tideline.cli.data.GetCommand;
 import tideline.cli.data.ImportCommand;
 import tideline.cli.data.IndexCommand;
+import tideline.cli.data.MirrorCommand;
 import tideline.cli.data.QueryCommand;
 import tideline.cli.data.RoleCommand;
 import tideline.cli.data.ScanCommand;
@@ -83,6 +84,7 @@ public final class TidelineCommand {
             ConflictsCommand.class,
             ImportCommand.class,
             ExportCommand.class,
+            MirrorCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             VerifyCommand.class,

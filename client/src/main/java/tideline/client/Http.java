@@ -41,6 +41,9 @@ final class Http implements AutoCloseable {
     /** A search without an index says nothing until it has read its whole collection. */
     private static final Duration SCAN_PATIENCE = Duration.ofMinutes(30);
 
+    /** A sync waits ten seconds for its checkpoint, and then sends something every five. */
+    private static final Duration SYNC_PATIENCE = Duration.ofSeconds(20);
+
     /** Each call has a connection until it ends, so any limit here would let feeds and waiting reads block writes. */
     private static final int MOST_CONNECTIONS = Integer.MAX_VALUE;
 
@@ -109,6 +112,17 @@ final class Http implements AutoCloseable {
     Download stream(Target target, Wait wait, Map<String, String> headers) {
         var request = request("GET", target, wait);
         headers.forEach(request::setHeader);
+        return stream(request, headers.containsValue(Download.MARKED_NDJSON));
+    }
+
+    /** The same for a question that is posted. */
+    Download stream(Target target, Json question, Wait wait) {
+        var request = request("POST", target, wait);
+        request.setEntity(new StringEntity(encodable(question.toString()), ContentType.APPLICATION_JSON));
+        return stream(request, false);
+    }
+
+    private Download stream(HttpUriRequestBase request, boolean marksEnd) {
         try {
             var context = HttpClientContext.create();
             var entity = accepted(request, sendOnce(request, context)).getEntity();
@@ -118,7 +132,7 @@ final class Http implements AutoCloseable {
                     executor,
                     context.getSSLSession(),
                     () -> pool.closeIdle(TimeValue.ZERO_MILLISECONDS));
-            return new Download(checked, headers.containsValue(Download.MARKED_NDJSON), endpoint, request);
+            return new Download(checked, marksEnd, endpoint, request);
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }
@@ -174,6 +188,9 @@ final class Http implements AutoCloseable {
     }
 
     private Duration patienceFor(Target target) {
+        if (target.path().equals("/v1/sync")) {
+            return SYNC_PATIENCE;
+        }
         return target.path().startsWith("/v1/query") || target.path().equals("/v1/conflicts")
                 ? SCAN_PATIENCE
                 : patience;

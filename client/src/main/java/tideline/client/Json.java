@@ -173,6 +173,11 @@ public final class Json {
         });
     }
 
+    /** Its tokens, from a parser that refuses no depth and no length of number. */
+    public JsonParser parser() {
+        return unchecked(() -> MAPPER.createParser(text));
+    }
+
     /** The same value over several lines, for people, unless it is so deep that it would be nearly all spaces. */
     public String indented() {
         return unchecked(() -> {

@@ -17,7 +17,7 @@ record Reads(Http http, Wait condition, boolean isWithinScope) {
     private static final int MOST_RECORDS = 10_000;
 
     /** A record on the wire, where the collection is left out if the path has named it. */
-    private record Shown(
+    record Shown(
             @Nullable String collection,
             String id,
             Json body,

@@ -158,6 +158,21 @@ public final class Tideline implements AutoCloseable {
                 http, reads.overMany("changes").with("collection", collection), reads.condition(), cursor);
     }
 
+    /**
+     * The records of some ranges that have changed since a checkpoint, and then a new checkpoint.
+     *
+     * @param scope such as {@code defects/D020..D039}, or {@code *} for everything
+     * @param checkpoint from any replica, or null for all of the records
+     */
+    public Sync sync(List<String> scope, @Nullable String checkpoint) {
+        return new Sync(reads, scope, checkpoint, false);
+    }
+
+    /** As {@link #sync}, but it goes on, with a checkpoint at least every second while the ranges change. */
+    public Sync syncLive(List<String> scope, @Nullable String checkpoint) {
+        return new Sync(reads, scope, checkpoint, true);
+    }
+
     /** The bytes of a backup as of one instant, for {@code tideline restore}. Close the stream. Needs admin access. */
     public InputStream backup() {
         return new WholeBackup(http.stream(Target.of("backup"), reads.condition(), Map.of()), http);

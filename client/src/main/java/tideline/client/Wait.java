@@ -20,6 +20,11 @@ record Wait(@Nullable String condition, Duration timeout, boolean allowsPartial)
         return until(null, Duration.ZERO);
     }
 
+    /** For a call that a restoring replica never answers. */
+    Wait withoutPartial() {
+        return new Wait(condition, timeout, false);
+    }
+
     Wait forPeer(Duration timeout) {
         return until("peer", timeout);
     }

@@ -67,6 +67,7 @@ class OpenApiOptionsTest {
                 () -> replica.changes(ChangeFeed.OLDEST, "notes").close(),
                 () -> replica.changes("a-cursor").close(),
                 () -> replica.export().close(),
+                () -> replica.syncLive(List.of("notes"), "c").close(),
                 () -> replica.backup().close(),
                 () -> users.put("ann", Rights.ADMIN.until(Instant.EPOCH)),
                 () -> users.get("ann"),

@@ -21,12 +21,14 @@ public enum HeapShare {
     USERS(8),
 
     INDEXES(98),
+    /** The latest changed records, as text that all live syncs share. */
+    SYNCS(20),
 
     /** Clients' writes, from when their bodies are parsed until they are saved. */
     EDITS(70),
 
     /** The lists of the values that one commit replaces. */
-    REPLACED(117),
+    REPLACED(97),
 
     /** The head and the buffers of each HTTP connection, and the text of its query. */
     CONNECTIONS(140),

@@ -49,11 +49,15 @@ public enum Limit {
     USER_ROLES(16, 400, "A user may have %s roles. Combine some."),
     USER_TOKENS(1_000, 409, "A user may have %s tokens. Revoke some."),
 
+    SYNC_BYTES(1 << 20, 413, "The request for a sync may have %s bytes. Send its checkpoint unchanged."),
+    SYNC_RANGES(256, 400, "A sync may have %s ranges. Give wider ones."),
+
     READS(1_600, 503, "This replica has %s reads under way. Try again, or try another replica."),
     WAITING_READS(1_024, 503, "This replica has %s reads that wait_for something. Try again, or try another replica."),
     LARGE_QUERIES(16, 503, "This replica has %s queries of over 72 KiB under way. Try again, or split the query."),
     FEEDS(256, 503, "This replica serves %s change feeds at once. Try later."),
     LIVE_QUERIES(256, 503, "This replica serves %s live queries at once. Try later."),
+    SYNCS(1_024, 503, "This replica serves %s syncs at once. Try later, or try another replica."),
     WEBSOCKET_PINGS(10, 1008, "A WebSocket may send %s pings a second.");
 
     private final int max;

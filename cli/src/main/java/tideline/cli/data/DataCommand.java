@@ -92,7 +92,6 @@ abstract class DataCommand implements Callable<Integer> {
     }
 
     static ExitCode fail(ExitCode exit, @Nullable Object reason) {
-        System.err.println("tideline: " + HumanText.harmless(String.valueOf(reason)));
-        return exit;
+        return exit.because(reason);
     }
 }

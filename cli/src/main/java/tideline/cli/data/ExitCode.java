@@ -1,5 +1,7 @@
 package tideline.cli.data;
 
+import org.jspecify.annotations.Nullable;
+
 /** How a command ended. Scripts rely on the codes, which {@link DataCommand} lists in every {@code --help}. */
 enum ExitCode {
     DONE(0),
@@ -14,6 +16,12 @@ enum ExitCode {
 
     ExitCode(int code) {
         this.code = code;
+    }
+
+    /** Tells the user why the command ends so. */
+    ExitCode because(@Nullable Object reason) {
+        System.err.println("tideline: " + HumanText.harmless(String.valueOf(reason)));
+        return this;
     }
 
     /** Of a write, {@link #NOT_YET} says that it is saved, and {@link #FAILED} that it is not. */

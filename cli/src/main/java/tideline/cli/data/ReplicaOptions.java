@@ -1,148 +1,28 @@
 package tideline.cli.data;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tideline.base.text.UserText;
-import tideline.cli.serve.ConfigFile;
-import tideline.cli.serve.ServeCommand;
-import tideline.cli.serve.UserPath;
 import tideline.client.Endpoint;
-import tideline.server.api.auth.Tokens;
-import tideline.server.certs.Credentials;
-import tideline.server.certs.HttpsCertificate;
-import tideline.server.net.Address;
 
 /** The flags that say which running replica a command talks to. */
 public final class ReplicaOptions {
-    private static final Set<String> EVERY_ADDRESS = Set.of("0.0.0.0", "::");
-
     @Option(
             names = "--url",
             paramLabel = "URL",
             description = "The replica's HTTP address. Default: TIDELINE_URL, or http://127.0.0.1:7400.")
     private @Nullable String url;
 
-    @Option(
-            names = "--token",
-            paramLabel = "TOKEN",
-            description = "A bearer token. Prefer TIDELINE_TOKEN, which other users cannot see.")
-    private @Nullable String token;
-
-    @Option(
-            names = "--ca",
-            paramLabel = "FILE",
-            description = "The fleet's ca.pem, for an https address. Default: TIDELINE_CA.")
-    private @Nullable Path authority;
-
-    @Option(
-            names = "--config",
-            paramLabel = "FILE",
-            description =
-                    "The replica's own config file, for whichever of those three is not given. Default: TIDELINE_CONFIG.")
-    private @Nullable Path config;
+    @Mixin
+    private final ReplicaAccess access = new ReplicaAccess();
 
     public Endpoint endpoint() throws IOException {
         return endpoint(System.getenv());
     }
 
-    /** Variables do not go through picocli's default values, which are templates. An empty one counts as unset. */
     Endpoint endpoint(Map<String, String> environment) throws IOException {
-        Function<String, Optional<String>> variable =
-                name -> Optional.ofNullable(environment.get(name)).filter(value -> !value.isEmpty());
-        url = url != null ? url : variable.apply("TIDELINE_URL").orElse(null);
-        token = token != null ? token : variable.apply("TIDELINE_TOKEN").orElse(null);
-        authority = authority != null
-                ? authority
-                : variable.apply("TIDELINE_CA").map(UserPath::of).orElse(null);
-        config = config != null
-                ? config
-                : variable.apply("TIDELINE_CONFIG").map(UserPath::of).orElse(null);
-        Endpoint given = Endpoint.at(Objects.requireNonNullElse(url, ServeCommand.DEFAULT_HTTP))
-                .withToken(token)
-                .trusting(authority);
-        return config == null ? given : completed(given, ConfigFile.read(config));
-    }
-
-    private Endpoint completed(Endpoint given, ConfigFile file) throws IOException {
-        String scheme = file.isOn("http-tls") || file.path("http-cert") != null ? "https://" : "http://";
-        Endpoint own = Endpoint.at(scheme + addressIn(file));
-        if (url != null && !given.host().equals(own.host())) {
-            // The file says nothing of another machine, and its token must not be sent there.
-            return given;
-        }
-        var completed = new Endpoint(
-                url == null ? own.url() : URI.create(url.contains("://") ? url : scheme + url),
-                token == null ? strongestTokenIn(file) : token,
-                authority == null && file.isOn("http-tls") && file.path("tls") instanceof Path folder
-                        ? folder.resolve("ca.pem")
-                        : authority);
-        if (file.path("http-cert") instanceof Path chain) {
-            // That certificate is for a public name, and not for the address that the file gives.
-            return completed.pinning(leafOf(chain));
-        }
-        // The file's token is for the file's replica, and not for whoever has taken its port.
-        return token == null
-                ? completed.named(nameIn(file)).heeding(revocationsIn(file))
-                : completed.heeding(revocationsIn(file));
-    }
-
-    private static X509Certificate leafOf(Path chain) throws IOException {
-        try {
-            return HttpsCertificate.chainIn(chain).getFirst();
-        } catch (CertificateException e) {
-            throw new IOException(e.getMessage(), e);
-        }
-    }
-
-    /** A file that many replicas share leaves the name to a flag, and then its certificate tells. */
-    private static @Nullable String nameIn(ConfigFile file) throws IOException {
-        if (file.path("tls") instanceof Path folder && Files.isReadable(folder.resolve("cert.pem"))) {
-            try (InputStream pem = UserText.asciiBytes(folder.resolve("cert.pem"))) {
-                return Credentials.nameIn((X509Certificate)
-                        CertificateFactory.getInstance("X.509").generateCertificate(pem));
-            } catch (CertificateException _) {
-                // It is being replaced.
-            }
-        }
-        return file.value("name");
-    }
-
-    /** The data folder has those that the replica has learnt from its peers. */
-    private static List<Path> revocationsIn(ConfigFile file) {
-        return Stream.of(file.path("tls"), file.path("data"))
-                .filter(Objects::nonNull)
-                .map(folder -> folder.resolve("revoked.pem"))
-                .toList();
-    }
-
-    private static Address addressIn(ConfigFile file) {
-        Address bound = Address.parse(Objects.requireNonNullElse(file.value("http"), ServeCommand.DEFAULT_HTTP));
-        return EVERY_ADDRESS.contains(bound.host()) ? new Address("127.0.0.1", bound.port()) : bound;
-    }
-
-    /** None for a user who may not read the tokens, to whom the replica will then say that one is needed. */
-    private static @Nullable String strongestTokenIn(ConfigFile file) throws IOException {
-        if (!(file.path("tokens") instanceof Path tokens) || !Files.isReadable(tokens)) {
-            return null;
-        }
-        return Tokens.secretsIn(tokens).entrySet().stream()
-                .max(Map.Entry.comparingByValue())
-                .map(Map.Entry::getKey)
-                .orElse(null);
+        return access.endpoint(url, environment);
     }
 }

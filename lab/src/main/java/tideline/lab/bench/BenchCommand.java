@@ -8,6 +8,8 @@ import tideline.lab.bench.catchup.SnapshotBench;
 import tideline.lab.bench.catchup.WeekendBench;
 import tideline.lab.bench.handshake.RestartsBench;
 import tideline.lab.bench.handshake.VerdictsBench;
+import tideline.lab.bench.mirror.PostgresBench;
+import tideline.lab.bench.mirror.SyncBench;
 import tideline.lab.bench.neighbour.TunnelBench;
 import tideline.lab.bench.neighbour.YardBench;
 import tideline.lab.bench.query.QueriesBench;
@@ -27,6 +29,8 @@ import tideline.lab.prepare.HistoryCommand;
         description = "Measures real replicas, with fsync and TLS. Each benchmark checks the data, shows progress on"
                 + " stderr, and prints its figures as one line of JSON.",
         subcommands = {
+            SyncBench.class,
+            PostgresBench.class,
             CatchUpBench.class,
             GapsBench.class,
             HistoryCommand.class,

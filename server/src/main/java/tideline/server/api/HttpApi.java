@@ -40,6 +40,7 @@ import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.ScopeHeader;
 import tideline.server.api.json.StateHeader;
+import tideline.server.api.mirror.SyncCall;
 import tideline.server.api.queries.IndexCalls;
 import tideline.server.api.queries.QueryCalls;
 import tideline.server.api.records.PreconditionCost;
@@ -110,6 +111,7 @@ public final class HttpApi implements Handler {
         var fleetCalls = new FleetCalls(replica);
         var userReads = new UserReads(reads, scheduler);
         var userWrites = new UserWrites(replica, rights, writes);
+        var syncs = new SyncCall(replica, name, reads, scheduler);
         routes = List.of(
                 Route.of("GET /v1/records/*/*?" + WAIT, READ, reads::get),
                 Route.of("PUT /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PUT, call)),
@@ -118,6 +120,7 @@ public final class HttpApi implements Handler {
                 Route.of("POST /v1/batch?merge&" + WAIT, WRITE, writes::batch),
                 Route.of("GET /v1/records/*?prefix&after&limit&" + WITHIN, READ, reads::scan),
                 Route.of("GET /v1/export?" + WITHIN, READ, reads::export),
+                Route.of("POST /v1/sync?within&wait_for&timeout", READ, syncs::sync),
                 Route.of("GET /v1/conflicts?collection&after&limit&" + WITHIN, READ, queries::conflicts),
                 Route.of("POST /v1/query?" + WITHIN, READ, queries::query),
                 Route.of("GET /v1/query/live?q&ticket&" + WITHIN, READ, whenRestored(queries::live)),

@@ -72,6 +72,14 @@ public final class SpooledOutput extends OutputStream {
         client.flush();
     }
 
+    /** Sends these bytes at once if that takes no waiting, and otherwise drops them. They tell a client that work goes on. */
+    public void sendSignOfLife(byte[] padding) throws IOException {
+        if (!withheld && spool.sizeBytes() == 0 && request.canSendAtOnce()) {
+            client.write(padding);
+            client.flush();
+        }
+    }
+
     /** Discards whatever has not been drained. */
     @Override
     public void close() {

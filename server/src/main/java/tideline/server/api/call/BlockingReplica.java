@@ -142,6 +142,10 @@ public final class BlockingReplica {
         return ask(replica::fleetHealth);
     }
 
+    public List<String> retiredMembers() throws IOException {
+        return ask(replica::retiredMembers);
+    }
+
     public Optional<FleetView.Retirement> retire(String name) throws IOException {
         return ask(() -> replica.retire(name));
     }

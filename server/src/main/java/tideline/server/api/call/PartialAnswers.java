@@ -30,6 +30,10 @@ public final class PartialAnswers {
                 "so it cannot tell whether the record exists. Ask again with wait_for=current, or ask another replica.");
     }
 
+    public static Problem inPlaceOfSync(BlockingReplica replica) {
+        return refusal(replica, "so it may lack records. Wait until it is current, or ask another replica.");
+    }
+
     static Problem refusal(BlockingReplica replica, String consequence) {
         String waits = replica.waitingFor().stream()
                 .limit(MOST_WAITS)

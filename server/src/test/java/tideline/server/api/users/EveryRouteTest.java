@@ -75,7 +75,7 @@ class EveryRouteTest {
             Map.entry("q", QUERIES));
 
     private static final Set<String> SELECT_NOTHING =
-            Set.of("wait_for", "timeout", "allow_partial", "merge", "resolves", "ticket", "force", "trust");
+            Set.of("wait_for", "timeout", "allow_partial", "merge", "resolves", "ticket", "force", "trust", "without", "salvage");
 
     @TempDir
     Path dir;
@@ -115,7 +115,14 @@ class EveryRouteTest {
 
         before.forEach((request, answer) -> assertEquals(answer, after.get(request), request));
         for (String served : List.of(
-                "getRecord", "scanRecords", "query", "liveQuery", "listConflicts", "exportRecords", "followChanges")) {
+                "getRecord",
+                "scanRecords",
+                "query",
+                "liveQuery",
+                "listConflicts",
+                "exportRecords",
+                "sync",
+                "followChanges")) {
             assertTrue(successes.containsKey(served), served + " never showed the user's own records");
         }
     }
@@ -206,6 +213,10 @@ class EveryRouteTest {
                                 .text());
             }
 
+            if (operation.id().equals("sync")) {
+                // A checkpoint counts each writer's writes to all ranges, as the ticks in tags do.
+                return answer.status() + " " + answer.text().replaceAll("\\{\"checkpoint\".*", "");
+            }
             var headers = new TreeMap<>(answer.raw().headers().map());
             headers.remove("date");
             return answer.status() + " " + headers + (operation.id().equals("issueTicket") ? "" : answer.text());
@@ -274,6 +285,10 @@ class EveryRouteTest {
             case "issueToken" -> List.of("{}");
             case "putUser" -> List.of("{'admin':true}");
 
+            case "sync" ->
+                Stream.concat(COLLECTIONS.stream(), Stream.of("*", "defects/D02", "defects/D019..D040"))
+                        .map("{'scope':['%s']}"::formatted)
+                        .toList();
             case "query" -> QUERIES;
             case "writeBatch" ->
                 COLLECTIONS.stream()

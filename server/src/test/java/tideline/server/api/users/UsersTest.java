@@ -247,6 +247,21 @@ class UsersTest {
     }
 
     @Test
+    void aLiveSyncShowsOnlyTheUsersRangesAndEndsWithTheirToken() throws Exception {
+        var request = HttpRequest.newBuilder(depot.uri("/v1/sync?within=scope"))
+                .header("Authorization", "Bearer " + ann.token())
+                .POST(HttpRequest.BodyPublishers.ofString("{\"scope\":[\"*\"],\"live\":true}"));
+        try (var sync = Listener.overHttp(request)) {
+            sync.until("checkpoint");
+            admin.put("/v1/records/defects/D040", "{}").expect(200);
+            ann.put(OWN, "{}").expect(200);
+            assertTrue(sync.until("written_by").contains("D025"));
+            admin.call("DELETE", "/v1/users/ann/tokens/" + ann.tokenId(), "").expect(200);
+            assertFalse(sync.untilItEnds().contains("\"D040\""));
+        }
+    }
+
+    @Test
     void widerRightsAndOtherUsersLeaveAStreamOpen() throws Exception {
         try (var feed = ann.listen(FEED)) {
             feed.until("ready");

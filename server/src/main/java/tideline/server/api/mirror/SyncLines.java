@@ -1,0 +1,52 @@
+package tideline.server.api.mirror;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Lineage;
+import tideline.record.Key;
+import tideline.record.Merged;
+import tideline.server.api.json.JsonOutput;
+import tideline.server.api.json.RecordWriter;
+
+/** Writes the lines that say what has become of records. Closing it leaves the stream open. */
+final class SyncLines implements AutoCloseable {
+    private final JsonGenerator json;
+    private final RecordWriter records;
+
+    SyncLines(OutputStream out, Lineage lineage) throws IOException {
+        json = JsonOutput.generator(out);
+        records = new RecordWriter(json, lineage);
+    }
+
+    /** @param record null if it does not exist */
+    void write(Key key, @Nullable Merged record) throws IOException {
+        json.writeStartObject();
+        if (record == null) {
+            json.writeObjectFieldStart("removed");
+            json.writeStringField("collection", key.collection());
+            json.writeStringField("id", key.id());
+            json.writeEndObject();
+        } else {
+            json.writeFieldName("record");
+            records.writeWithCollection(record);
+        }
+        json.writeEndObject();
+        json.writeRaw('\n');
+    }
+
+    void writeReset() throws IOException {
+        json.writeRaw("{\"reset\":true}\n");
+    }
+
+    /** Passes on what it has buffered, without flushing the stream. */
+    void flush() throws IOException {
+        json.flush();
+    }
+
+    @Override
+    public void close() throws IOException {
+        json.close();
+    }
+}
