@@ -72,6 +72,34 @@ class CommandLineIT {
     }
 
     @Test
+    void aUserIsMadeHeldToItsRangesAndRemoved() throws Exception {
+        String admin = "--token=" + GuardedDepot.ADMIN_TOKEN;
+        client.write(List.of(Edit.put("jobs", "A1", Map.of()), Edit.put("jobs", "B1", Map.of())));
+        assertEquals(
+                0,
+                tideline("user", "put", "ann", "--write=jobs/A", "--expires-in=1h", admin)
+                        .exitCode());
+        String ann = "--token=" + tideline("user", "token", "ann", admin).out().strip();
+
+        assertEquals(0, tideline("patch", "jobs", "A1", "{\"done\":true}", ann).exitCode());
+        assertTrue(tideline("get", "jobs", "A1").out().contains(" by ann"));
+        assertTrue(tideline("export", ann).err().contains("--within-scope"));
+        assertEquals(1, tideline("export", "--within-scope", ann).out().lines().count());
+        assertTrue(tideline("user", "list", admin).out().startsWith("ann  read: []  write: [jobs/A]  until 2"));
+        assertTrue(tideline("user", "me", ann).out().startsWith("ann  "));
+        String lost = tideline("user", "tokens", "ann", admin).out().strip();
+        assertEquals(0, tideline("user", "revoke", "ann", lost, admin).exitCode());
+        assertEquals(1, tideline("user", "me", ann).exitCode());
+
+        assertEquals(0, tideline("role", "put", "auditor", "--read=*", admin).exitCode());
+        assertEquals(0, tideline("user", "put", "ann", "--role=auditor", admin).exitCode());
+        ann = "--token=" + tideline("user", "token", "ann", admin).out().strip();
+        assertTrue(tideline("user", "me", ann).out().contains("read: [*]"));
+        assertEquals(0, tideline("user", "delete", "ann", admin).exitCode());
+        assertEquals(1, tideline("user", "me", ann).exitCode());
+    }
+
+    @Test
     void aRecordComesBackAsItWasWritten() throws Exception {
         String body = "{\"place\":\"Zürich ${HOME}\",\"wear\":1.10}";
         String tag = tideline("put", "assets", "@Gleis 3/ü", body).out().strip();

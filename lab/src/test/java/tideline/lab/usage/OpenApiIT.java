@@ -26,8 +26,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.client.Edit;
+import tideline.client.Endpoint;
 import tideline.client.Json;
+import tideline.client.Rights;
 import tideline.client.Tag;
+import tideline.client.Tideline;
 import tideline.lab.fleet.SmallFleet;
 import tideline.lab.usage.OpenApi.Operation;
 
@@ -69,6 +72,7 @@ class OpenApiIT {
     @Test
     void everyOperationAnswersAsDescribed() throws Exception {
         for (Operation operation : api.operations()) {
+            makeUserAndRole(depot, NO_HEADERS);
             String path = operation.method().equals("get") ? pathTo(operation, "D1") : pathTo(operation, "D2");
             call(200, operation, depot + path, NO_HEADERS);
         }
@@ -126,11 +130,24 @@ class OpenApiIT {
     @Test
     void tokensAreAskedForWhereDescribed(@TempDir Path folder) throws Exception {
         try (var guarded = GuardedDepot.start(folder, "http")) {
+            var admin = Map.of("Authorization", "Bearer " + GuardedDepot.ADMIN_TOKEN);
+            String withoutRanges;
+            try (var client = Tideline.connect(Endpoint.at(guarded.url()).withToken(GuardedDepot.ADMIN_TOKEN))) {
+                client.users().put("nobody", Rights.NONE);
+                withoutRanges = client.users().issueToken("nobody").token();
+            }
             for (Operation operation : api.operations()) {
+                makeUserAndRole(guarded.url(), admin);
                 String url = guarded.url() + pathTo(operation, "D1");
                 call(operation.description().has("security") ? 200 : 401, operation, url, NO_HEADERS);
                 if (operation.description().path("responses").has("403")) {
-                    call(403, operation, url, Map.of("Authorization", "Bearer " + GuardedDepot.READ_TOKEN));
+                    boolean needsRanges = operation
+                            .description()
+                            .at("/responses/403/$ref")
+                            .asText()
+                            .endsWith("BeyondRanges");
+                    String weak = needsRanges ? withoutRanges : GuardedDepot.READ_TOKEN;
+                    call(403, operation, url, Map.of("Authorization", "Bearer " + weak));
                 }
                 if (operation.description().path("responses").has("202")) {
                     boolean needsAdmin =
@@ -143,11 +160,19 @@ class OpenApiIT {
         }
     }
 
+    /** One operation needs what another removes. */
+    private static void makeUserAndRole(String replica, Map<String, String> headers) throws Exception {
+        for (String id : List.of("putUser", "putRole")) {
+            call(200, api.operation(id), replica + pathTo(api.operation(id), ""), headers);
+        }
+    }
+
     private static String pathTo(Operation operation, String id) {
         return operation
                 .path()
                 .replace("{collection}", "defects")
                 .replace("{id}", id)
+                .replace("{token}", "0123456789abcdef")
                 .replace("{name}", "by-line");
     }
 
