@@ -101,7 +101,7 @@ public final class TableCheck {
     private static String rowsSql(String collection, String table) {
         return """
             SELECT exact, json_build_object('collection', '%s', 'id', id, 'body', body, 'tag', tag, 'conflicts', conflicts)
-            FROM public."%s"\
+            FROM tideline."%s"\
             """.formatted(collection, table);
     }
 }

@@ -74,8 +74,17 @@ class EveryRouteTest {
             Map.entry("from", List.of("oldest")),
             Map.entry("q", QUERIES));
 
-    private static final Set<String> SELECT_NOTHING =
-            Set.of("wait_for", "timeout", "allow_partial", "merge", "resolves", "ticket", "force", "trust", "without", "salvage");
+    private static final Set<String> SELECT_NOTHING = Set.of(
+            "wait_for",
+            "timeout",
+            "allow_partial",
+            "merge",
+            "resolves",
+            "ticket",
+            "force",
+            "trust",
+            "without",
+            "salvage");
 
     @TempDir
     Path dir;

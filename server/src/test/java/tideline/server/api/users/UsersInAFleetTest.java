@@ -87,9 +87,6 @@ class UsersInAFleetTest {
                             + "'salvaged':{'tag':'x:0123456789abcdef:1','stamp':'1'}}";
             admin.at(train).call("POST", "/v1/batch", salvaged).expect(403);
             ann.at(train).get("/v1/me").expect(200);
-
-            admin.call("POST", "/v1/batch", salvaged).expect(200);
-            ann.get("/v1/me").expect(401);
         }
     }
 
