@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.recovery;
 
+import java.util.stream.Stream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -415,9 +416,12 @@ class BlindWritesTest extends Script {
     private void loseAConflictDuringTheRefill(int version) {
         hideABlindValue(version);
 
-        save(train, Op.PATCH, Merge.KEEP, "contested", Field.of("limit", "60"));
-        save(train, Op.PATCH, Merge.KEEP, "contested", NEW);
-
+        // In one commit, since writes that are admitted apart may leave the first one's value as a conflict too.
+        List<Edit> patches = Stream.of(Field.of("limit", "60"), NEW)
+                .map(field -> new Edit(Op.PATCH, Merge.KEEP, new Key("notes", "contested"), List.of(field), List.of()))
+                .toList();
+        fleet.clients().write(train, patches);
+        fleet.runUntil(fleet.clients()::allAnswered);
         finishWithConflicts(List.of(Field.of("limit", "30")));
     }
 
