@@ -21,6 +21,8 @@ Other sweeps used a changed `RandomRun`, with at most three depots and three tra
 
 Three runs of an earlier sweep had shown a write without its causes. Their seeds were not recorded, and none of these runs showed it again, so **that failure is not explained**. One guess is N340: in one run here, the simulated operator ran `accept-loss` while a train still held the missing writes unsigned, and that command frees parcels from their needs.
 
+Later sweeps did not show it either: 400 runs on 7f750409, 400 on 3b3b4bff and 900 on e394f1b9. If that guess is right, it cannot return, because the command now [frees nothing until it has every possible holder's writes](hearing-every-holder.md). Six of those 1,700 runs failed in other ways. Two were false alarms about a fleet at rest, one missed the minute under load, one looks like N341, and the last two are at the end of this page.
+
 ## Causes
 
 | seed | commit | cause | state |
@@ -44,4 +46,5 @@ These have no scripted test yet.
 | 3420001085, 3420001725 | 4a476015 | A replica with a disk of 150 or 300 kB never logs its backlog. Messages may have a megabyte in these seeds, so the next one probably does not fit, as in N110. |
 | 3420001381 | 4a476015 | A wiped depot and a wiped train, both on small disks, never finish their snapshots. The train throws its snapshot away for lack of room. |
 | 3420002197 | 4a476015 | No depot is level, and a train's snapshot never refills one. It looks like N344. |
+| 393915171589, 393915171637 | e394f1b9 | A replica on a small disk keeps finding it full, and never logs its backlog. Messages may have a megabyte in both, as in the first row. |
 | 3400000644 | bdba4b5a | A cloned train has parked one write behind a lost one. It counts that write as unsent, and its depot never gets it. |
