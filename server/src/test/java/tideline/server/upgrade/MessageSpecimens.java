@@ -156,7 +156,10 @@ final class MessageSpecimens {
             new TrustMessage.LevelReached(1),
             new TrustMessage.Signed(new byte[] {1, 2}),
             new TrustMessage.SignatureWanted(LATE),
-            new NameMessage.NameChecked(new Listing("a", List.of(), 2), List.of("depot-2")));
+            new NameMessage.NameChecked(new Listing("a", List.of(), 2), List.of("depot-2")),
+            new StateMessage.ShareMoved(ClockMap.of(List.of(new Tag(2, 301)))),
+            new StateMessage.DepotsSought(List.of("depot-2")),
+            new StateMessage.DepotFound("depot-2"));
 
     private MessageSpecimens() {}
 
