@@ -37,6 +37,8 @@ public final class PeerClaims {
     /** In the order in which they fall due. */
     private final List<Owed> owed = new ArrayList<>();
 
+    private final PeerDelays delays = new PeerDelays();
+
     private WriteSet backlog = WriteSet.EMPTY;
     private TappedMessage.Lacked lackedByPeer = TappedMessage.Lacked.NOTHING;
     private long heardMillis;
@@ -125,6 +127,14 @@ public final class PeerClaims {
     /** @param sinceMillis null if the peer is no straggler */
     void noteStraggling(@Nullable Long sinceMillis) {
         excusedFromMillis = sinceMillis == null ? Long.MAX_VALUE : sinceMillis - TARGET_MILLIS;
+    }
+
+    public PeerDelays delays() {
+        return delays;
+    }
+
+    boolean isLate(long nowMillis) {
+        return up && delays.isLate(nowMillis, heardMillis, isStreaming());
     }
 
     boolean isToStraggler() {

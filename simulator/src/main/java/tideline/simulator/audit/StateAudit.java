@@ -30,6 +30,9 @@ public final class StateAudit {
     /** A heartbeat that came longer ago is not punctual. */
     private static final long PUNCTUAL_MILLIS = 2_500;
 
+    /** Slowness is remembered for 30 s. */
+    private static final long LATELY_MILLIS = 32_000;
+
     private final Ledger ledger;
     private final ReplicaSettings settings;
     private final List<PeerClaims> links = new ArrayList<>();
@@ -40,6 +43,7 @@ public final class StateAudit {
 
     private final Map<String, Long> lastUpMillis = new LinkedHashMap<>();
     private final Map<String, Long> stragglingSinceMillis = new TreeMap<>();
+    private final Map<String, Long> lastLateMillis = new TreeMap<>();
     private boolean neverRestored;
     private final Set<String> fellows = new TreeSet<>();
     private final Set<String> retired;
@@ -122,13 +126,25 @@ public final class StateAudit {
     }
 
     /**
-     * A replica's word is taken for which depots it has stopped waiting for, but it must hear a majority on time.
+     * A depot may stop waiting only for a peer that has lately been late, and only while it hears a majority on time.
      *
      * @param depots how many its roster has, with itself
      */
     public void checkStragglers(List<String> stragglers, IntSupplier depots, long nowMillis) {
+        for (PeerClaims link : links) {
+            if (settings.role() == Role.DEPOT && link.isToDepot() && link.isLate(nowMillis)) {
+                lastLateMillis.put(link.peerName(), nowMillis);
+            }
+        }
         if (stragglers.isEmpty() && stragglingSinceMillis.isEmpty()) {
             return;
+        }
+        for (String name : stragglers) {
+            Violation.unless(
+                    stragglingSinceMillis.containsKey(name)
+                            || lastLateMillis.getOrDefault(name, Long.MIN_VALUE) > nowMillis - LATELY_MILLIS,
+                    "it takes %s for a straggler, which has not been late",
+                    name);
         }
         if (!stragglingSinceMillis.keySet().containsAll(stragglers)) {
             Set<String> punctual = new TreeSet<>();

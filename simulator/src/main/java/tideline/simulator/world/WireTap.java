@@ -66,6 +66,7 @@ final class WireTap {
     TappedMessage sent(byte[] frame) {
         Message message = peersCodec.decode(frame);
         claims.said(message);
+        claims.delays().said(message, fleet.nowMillis());
         switch (message) {
             case Message.VerdictReply reply -> checkVerdict(reply.verdict());
             case Message.Writes writes -> writes.blocks().forEach(block -> checkIsMissing(Block.parse(block)));
@@ -113,6 +114,7 @@ final class WireTap {
             writes.blocks().forEach(block -> process.noteUploaded(writesOf(Block.parse(block))));
         }
         claims.heard(tapped, nowMillis);
+        claims.delays().heard(tapped.message(), process.loop().nowMillis());
         if (tapped.message() instanceof Message.CommonHeads) {
             WriteSet own = ledger.writtenBy(name, tapped.announced()).minus(ofRetiredDisks);
             process.stateAudit().onLinkUp(claims, own.minus(process.held()));
