@@ -44,6 +44,8 @@ The finished code, with 60 depots in `load three`, kept every other depot and tr
 - A depot that was remembered as slow became a straggler in the very step in which its link came up, so its backlog was not awaited. Three of 300 seeds showed that. It must now have given its first target on that link.
 - The check that a healed fleet falls quiet failed on six of those seeds, because the tree moves back 30 s after a depot was last slow. In a large fleet that check now comes 30 s later.
 - An idle depot's heartbeats can be 1.5 s apart, which counted as slow. The audit that no straggler is left at rest showed that.
+- A tree was named by its root's name. Two machines of one name then rooted two trees that seemed to be one, so the links between them were far. In an idle fleet no change to the roster crossed, and a roll call was never answered. Two fresh seeds showed that, and a tree is now named by its root's run.
+- The audits first took a replica's word for who was a straggler, which would excuse a bug that named a healthy depot. They now demand that the wire shows it to have been late.
 
 Every third seed treats its fleet as large, however few depots it has. We also ran the scripted cases about states with every fleet counted as large. All but two passed. Both have a depot return with a backlog after 12 s, which makes it a straggler.
 
@@ -66,6 +68,9 @@ These are from reading.
 
 ## What is left
 
+- **A depot that dies while the fleet is behind holds everybody up.** What it announced has become a target by then, and a target never ends for slowness. In a run of 2,400 replicas on saturated machines there was no collapse, but the median depot was not `current` for 116 s. Half of the depots were already behind when one was killed for 90 s, and another had a full disk. We did not separate those causes.
+- On those machines a depot had up to ten stragglers at once, and the list changed about 80 times at each depot. The margins for slowness may be too tight for a fleet in which many are a little late.
+- While a restarted depot is linked to only some of the others, the mesh is not full and lags count again. That run showed 32 depots waiting on one relayed lag at such a moment.
 - Each review still visits every link. A heap of deadlines, with far links visited only for their own messages, would be needed for about 250 depots.
 - A depot whose own link is choked may name its parent as a straggler, since its confirmations come late. The alert gives the number of depots that agree.
 - A train's status does not name its depot's stragglers.

@@ -135,3 +135,7 @@ Leads from the last tester of [W46](bugs/W46-new-write-overtakes-its-writers-ear
 A lead from a tester of `d3559f2c`, which was only read:
 
 - A delta does not reset the wait that `LaggingSource` has counted, so a later snapshot may be dropped sooner than [N283](bugs/N283-lagging-depot-makes-a-train-drop-its-snapshot.md) says. A reset at every delta could let a neighbour prolong that wait for ever.
+
+Seen once in 150 seeds with damage, in a chain of four depots, and not traced further:
+
+- A depot on an empty disk was told by a train that it held writes of the depot's own. Damage then cost the train those writes, and an operator accepted that loss on the train, which never linked to that depot again. The depot stayed `restoring`, waiting for the train. Such a target ends with the next edition of the train's entry, and accepting a loss seems to make none.

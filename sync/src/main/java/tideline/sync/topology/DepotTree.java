@@ -48,12 +48,18 @@ public final class DepotTree implements StreamTree {
     private final BooleanSupplier relaysWrites;
     private final PeerDepots fellows;
     private final SlowDepots slow;
+
+    /** Names a tree whose root is here. It comes from the run, since two machines of one name would root two trees. */
+    private final int ownId;
+
     private final List<Session> grafts = new ArrayList<>();
     private long reviewMillis;
     private long nextGraftMillis;
     private int root;
 
-    public DepotTree(Environment env, CatchUpPermit permit, BooleanSupplier relaysWrites, PeerDepots fellows) {
+    public DepotTree(
+            Environment env, CatchUpPermit permit, BooleanSupplier relaysWrites, PeerDepots fellows, long run) {
+        ownId = Long.hashCode(run);
         this.fellows = fellows;
         this.slow = new SlowDepots(env);
         this.relaysWrites = relaysWrites;
@@ -82,9 +88,7 @@ public final class DepotTree implements StreamTree {
     public void choose(List<Session> sessions) {
         grafts.retainAll(sessions);
         Session parent = parentAmong(sessions);
-        root = parent != null && parent.heard().status() instanceof PeerStatus above
-                ? above.root()
-                : env.name().hashCode();
+        root = parent != null && parent.heard().status() instanceof PeerStatus above ? above.root() : ownId;
         if (env.nowMillis() >= reviewMillis) {
             prune(sessions);
         }
@@ -207,7 +211,7 @@ public final class DepotTree implements StreamTree {
         if (!slow.has(session)) {
             return false;
         }
-        boolean isOurTurn = root == env.name().hashCode()
+        boolean isOurTurn = root == ownId
                 || (session.heard().stallDetector() instanceof StallDetector stall
                         && env.nowMillis() - stall.sinceMillis() >= ROOTS_TURN_MILLIS);
         return !(isOurTurn && isInAnotherTree(session));

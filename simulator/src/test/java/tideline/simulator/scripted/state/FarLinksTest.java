@@ -129,6 +129,21 @@ class FarLinksTest extends LargeFleetScript {
         finish();
     }
 
+    /** No write is made, so nothing grafts one tree onto the other. */
+    @RepeatedTest(SEEDS)
+    void theRosterCrossesBetweenTheTreesOfTwoCopiesOfTheRoot() {
+        Machine copy = fleet.addClone(depot(1));
+        fleet.network().separate(depot(1), depot(2));
+        depotsBut(depot(2)).forEach(other -> fleet.network().separate(copy, other));
+        fleet.runFor(ofSeconds(50));
+
+        fleet.addTrain("train-1", "depot-4");
+        fleet.runFor(ofSeconds(10));
+
+        assertTrue(Memo.load(depot(7).disk()).state().roster().stream()
+                .anyMatch(each -> each.name().equals("train-1")));
+    }
+
     private static List<Target> savedTargets(Machine machine) {
         return Memo.load(machine.disk()).state().backlogs();
     }
