@@ -30,4 +30,4 @@ One review, `LevelReview`, now gives a new fleet its first level and raises ever
 
 ## What is left
 
-Release 0.4.0 still links with older builds, so the guarantee is complete only when it has gone. A fleet that is upgraded whole while below level 2 works, but shows its old level until a higher one exists. The simulator plays version 7 with this build's code, so only `upgrade.rig` and the recorded links meet the real 0.4.0.
+Release 0.4.0 still links with older builds, so the guarantee is complete only when it has gone. The simulator plays version 7 with this build's code, so only `upgrade.rig` and the recorded links meet the real 0.4.0.
