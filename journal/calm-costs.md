@@ -38,7 +38,7 @@ Where no run had the change alone, the figure is the share of the profile that i
 | A link keeps the very `Membership` that it last compared, so equal lists are not read again. | 4% of the harness's time. |
 | Routine saves of the metadata are a second further apart for each 100 members. | With 2,400 members, a train had saved 119 to 235 KB a second, and a depot 80 to 339. By calculation each now saves about 15. |
 | The roster is encoded only when it has changed. | A depot that is behind went from 29 to 23 ms on its commit lane. |
-| A depot recounts what others hold from at most four maps at each tick. | Nothing when calm. Counting was 18% of the loop in `simulate load stall`, before maps became cheaper. This change was not measured alone. |
+| A depot recounts what others hold from at most four maps at each tick. | Nothing when calm. Counting was 18% of the loop in `simulate load stall`, before maps became cheaper. With both changes it was 9% of the whole run, with 30 depots. This one was not measured alone. |
 | A depot's counts for the fleet view share one message every 4 s, and each report keeps its list of links. | By calculation, 15 messages a second in place of 118. Walking the reports was 5% of a real depot's loop. |
 | Health travels only along the tree. | One change costs seven depots at most 12 messages. It had crossed every link both ways, which is 3,540 messages with 60 depots. |
 | After a restart, only two links of each role compare the depot's unconfirmed writes at a time. | Of six peers, at most two are asked, where all were. Each question reads the log at both ends. |
@@ -95,7 +95,7 @@ No item is over a fifth. A train that was cut off, and so took only its own 13 w
 
 **Recovery.** `simulate load stall` overloads all depots for 16 s. With 30 depots, all were `current` in the period from 8 to 12 s after it ended. With 60, on a machine that was four times oversubscribed, none was after 16 s, and the loops still took 93 ms a second, against 26 when calm.
 
-**250 depots and 10,000 writers do not fit the harness.** In two runs of about 7 and 12 processor minutes, the fleet never finished linking, so we have no figure for its calm. Starting the depots 60 ms apart did not help. The profiles show what grows:
+**250 depots and 10,000 writers do not fit the harness.** In runs of 10 and 20 minutes on a shared core, the fleet never finished linking, so we have no figure for its calm. Nor did 120 depots with 4,800 writers, in eight processor minutes. Starting the depots 60 ms apart did not help. The profiles show what grows:
 
 - A depot's entry in the roster lists all other depots, and changes at each start. While those editions spread, each handshake exchanges every bucket that differs. So when all depots start together, each one's work grows with the cube of their number. Encoding and decoding listings was about half of the time.
 - Each change to a depot's entry is saved at once, with the whole roster of about 2 MB. That was 15 to 20%.
