@@ -413,6 +413,27 @@ class BlindWritesTest extends Script {
         finishWithConflicts(List.of());
     }
 
+    /** Two commits may be admitted apart, and the record then cannot prove that the first one's value was shown. */
+    @RepeatedTest(SEEDS)
+    void andTwoSeparateBlindWritesLeaveAtMostOneMoreConflict() {
+        for (int version : List.of(ProtocolVersions.OLDEST, ProtocolVersions.NEWEST)) {
+            hideABlindValue(version);
+            var hidden = Field.of("limit", "30");
+            var replaced = Field.of("limit", "60");
+            save(train, Op.PATCH, Merge.KEEP, "contested", replaced);
+            save(train, Op.PATCH, Merge.KEEP, "contested", NEW);
+            assertEquals(ReplicaState.RESTORING, train.state());
+
+            fleet.endFaults();
+            finish();
+
+            Machine away = fleet.machines().getFirst();
+            assertEquals(List.of(NEW), read(away, "contested").body());
+            List<Field> conflicts = conflictsOf(away, "contested");
+            assertTrue(List.of(List.of(hidden), List.of(replaced, hidden)).contains(conflicts), conflicts::toString);
+        }
+    }
+
     private void loseAConflictDuringTheRefill(int version) {
         hideABlindValue(version);
 
