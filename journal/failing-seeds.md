@@ -10,7 +10,6 @@ On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter a
 |---|---|---|
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
 | 7f750409 | `--revocations --seed 939028398287` | The same. The hub of five depots keeps 3,000 bytes of log and sends 50 kB/s. It gives each of three fellows two or more snapshots in a row, and each install makes that fellow's trains need another. |
-| d71df9ee | `--seed 988429026084` | Two machines run as one depot, and another depot streams only with the copy. Its far links carry no roster, and no write joins the two trees, so it never hears of the original's roll call. |
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
 | 84803675 | `--damage --seed 478289290391` | Not all say `current` after healing. It looks like N203, which was not confirmed. |
 | dee485f8 | `--seed 296627714291` | A train is `current` only 71 s after healing. It queues for 32 s, because its depot's 50 kB/s are in use. A socket window of 256 bytes, 100 ms of latency and reads of 100 bytes then allow it one block each 100 ms. We found no fault in the product, and left the seed's limits as they are. |
@@ -77,6 +76,7 @@ Most of the seeds above from before 7f750409 were replayed on that commit: all b
 | `--damage` 578068508091 and 359703632290 | d3559f2c | Nobody answered a train's roll call for a depot beyond version 6 ([N440](bugs/N440-nobody-answers-for-a-distant-depot-that-a-train-asks.md)). |
 | 383861077875 | 7f750409 | `accept-loss` never freed a circle of parcels, some of which needed a later clock of their own writer. The search for the earliest write ended at one that could not follow on, and gave up (`CircularNeedsTest.andThoseThatWait…`). |
 | `--damage` 687449318247 | before 3b3b4bff | `accept-loss` on a copy of a depot never heard the trains of the original (`LossBesideACloneTest`). |
+| 988429026084 | d71df9ee | Two machines ran as the root, each with a tree. The links between the trees counted as far, because both roots had one name, so a roll call never crossed. aa419aa1 fixed it. |
 | 288145366291 | 0821ee23 | A wait for own writes ended when their depot restarted ([N520](bugs/N520-wait-for-own-writes-ends-when-their-depot-restarts.md)). |
 
 Most other failures were a replica that said `current` too early. The bug files on targets have those causes.
