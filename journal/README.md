@@ -82,6 +82,7 @@ What older pages call a *removal* is now a tombstone.
 - [From 24 replicas to 2,400](fleet-scale.md). Its figures for 2,400 replicas are **superseded** by [a later run](fleet-runs.md).
 - [Measuring the storm and the evening under real conditions](storm-benchmark.md)
 - [Scheduling a depot's link](depot-link.md)
+- [Packing once for all trains](packing-once.md), with shared scans, parked parcels, and when a train changes depot
 - [Trains that serve trains](neighbours.md)
 - [Seeing the whole fleet from any depot](fleet-view.md)
 
