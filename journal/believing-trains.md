@@ -22,7 +22,7 @@ The rules apply only under TLS, since a thief could otherwise take any name.
 
 ## What it costs
 
-`DeadDepotTest` kills one of four depots while only its trains have its last writes. On three seeds, the slowest write of those trains was confirmed by another depot after 1.2, 1.3 and 1.2 s, and the other depots' trains were `current` at every sample.
+`DeadDepotTest` kills one of four depots while only its trains have its last writes. On three seeds, the slowest write of those trains was confirmed by another depot after 1.2, 1.3 and 1.2 s, and the other depots' trains were `current` at every sample. One run of that script with 60 depots and nine trains, for 10 s after the death, gave 1.6 s, and the six bystanding trains stayed `current`.
 
 A dead depot's last writes, and the later writes of the trains that carry them, stay hidden until it is back or retired. That is the real price, and the status names the depot. If depots signed the parcels of their own unsettled writes, as trains do for neighbours, most of that wait would go. It is the first thing to try.
 

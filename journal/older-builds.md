@@ -28,6 +28,10 @@ One review, `LevelReview`, now gives a new fleet its first level and raises ever
 
 `sync/previous`, ten messages, `HiddenCopy`, `SparingReview`, `SpareClocks`, `ClosedClocks`, `ForgedClaims`, and the steps by which a train began to demand signatures. The tests of behaviour that only those gave went too. The simulator's audits lost their excuses for members of the previous release, and its mixed fleets now also reclaim tombstones and have neighbours on both versions.
 
+## The check
+
+`upgrade.rig` against the real 7f750409 held every promise in one run of 260 s, with three depots, six trains and 3,000 writes a second asked. That fleet was at level 2. A fleet below it was tried only in the simulator.
+
 ## What is left
 
 Release 0.4.0 still links with older builds, so the guarantee is complete only when it has gone. The simulator plays version 7 with this build's code, so only `upgrade.rig` and the recorded links meet the real 0.4.0.
