@@ -14,6 +14,8 @@ class Judge:
             raise ValueError(f"a fault could not be made: {void[0]}")
         self.full, self.damaged = self.of("full"), self.of("damaged")
         self.last_served = {(e["node"], e["disk"]): e["t0"] for e in self.of("write") if is_saved(e)}
+        self.serving_since = {(e["node"], e["life"]): e["t1"] for e in reversed(self.of("status")) if e["status"] == 200}
+        self.first_sent = {e["request"]: e["t0"] for e in reversed(self.of("write"))}
         self.model = Model(events, self.must)
         self.replay = Replay(events, self.model, self.must)
         self.check_reads()
@@ -42,6 +44,8 @@ class Judge:
             return False
         old_answers = [t for (node, disk), t in self.last_served.items() if node == e["node"] and disk < e["disk"]]
         self.must("a new disk vouches only for its own time", e["t1"] - e["kept"] > max(old_answers, default=-NEVER), *where(e))
+        if (first := self.first_sent[e["request"]]) > self.serving_since.get((e["node"], e["life"]), NEVER) and first == e["t0"]:
+            self.must("D74 a new disk vouches for a new key", e["kept"] > e["t1"] - first, *where(e), e["kept"])
         is_replaced = e["disk"] or self.was_damaged(e["node"], e["t1"])
         return e["status"] == 503 and "key" in e and is_replaced and e["named_disk"] != e["doubting_disk"]
 
