@@ -19,4 +19,6 @@ The driver logs a malformed URL with its password, which a test found, so its lo
 
 These figures are from the first version, f4bca686. One run of `bench postgres --assets 2000000 --seconds 30` at `68b1e468`, with PostgreSQL 15 and `shared_buffers=4GB`, on ten shared cores of a busy machine. At 30,000 writes a second the lag was 1.16 s at the median and 1.64 s at p99, against a target of 5 s. The first copy took 28 s, and the mirror was level after 39 s. The depot used 2.2 cores, and the mirror 0.3. All 2,255,231 rows matched the export.
 
+This version was run once with 200,000 assets and 10,000 writes a second, on three shared cores of a busy machine. The lag was 0.86 s at the median and 1.43 s at p99, and all 229,883 rows matched the export.
+
 The default of 10 million assets has not been run, nor a table larger than PostgreSQL's cache, nor a record over 32 MB. The mirror's memory reached 3.2 GB, so its young generation is now capped, with an effect that is unmeasured.

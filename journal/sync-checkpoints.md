@@ -48,7 +48,9 @@ The first version had one complete run of `bench sync`, at `68b1e468`, on ten sh
 | the depot's cores for them (3.11, against 0.34 without) | 2 | **2.8** |
 | until all 1,000 had resumed at once, from 30 s behind | | 228 s |
 
-Two thirds of the shared work's samples are in RocksDB's point reads, which read a block of each file that has the record. Next to try are `MultiGet`, and keeping the hottest records' states between rounds. In a first sync, a fifth of the time turns values into strings and back.
+This version was run once, with `--assets 2000000 --tablets 10 --rate 3000`, on three cores that it shared with its client, of a machine whose load was 90. The first sync gave **123,000** records a second, which misses the target, and took 1.32 of the depot's cores. The ten tablets lagged by 0.8 s at most, and got 108 kbit/s of checkpoints each. A thousand tablets have not been run again.
+
+In the first version, two thirds of the shared work's samples are in RocksDB's point reads, which read a block of each file that has the record. Next to try are `MultiGet`, and keeping the hottest records' states between rounds. In a first sync, a fifth of the time turns values into strings and back.
 
 ## What went wrong
 

@@ -16,6 +16,21 @@ A work-order application was built on 0.4.0 as a new user would build it. Nobody
 | One filter | Every read of many records gets a `RangeView`, and the index checks its rows against the same ranges, since a count reads no record. `EveryRouteTest` walks the whole OpenAPI file as a restricted user, twice, with more secrets added in between. | A check in each call is forgotten by the next call. |
 | The author's place | A cell in the block and a flag in the entry's kind. An anonymous write has the same bytes as in 0.4.0. | A hidden field would conflict, and would change exports and ETags. |
 
+## What a check costs
+
+One client read one record 400,000 times over one connection, in alternate runs of 10,000 with an anonymous token and with that of a user who has a role. The replica had three shared cores of a busy machine, so its processor time was measured.
+
+| token | mean, µs a request | range of 20 runs |
+|---|---|---|
+| anonymous | 58.9 | 53 to 64 |
+| a user's | 58.7 | 50 to 66 |
+
+The difference is within the noise, against a target of 5%. Writes were not timed, and nor was the catch-up benchmark.
+
+## A replica of 0.4.0 that comes late
+
+We first assumed that such a replica would simply refuse blocks that it could not read. It did, and then asked again at once: a tester saw a depot serve it twelve snapshots a second, with nothing saying why. It is now treated as an outdated peer once the store has a user. Refusing it at feature level 3 would have been simpler, but would also shut a spare train out of a fleet that never uses users. The price is one seek in the store on the loop, for each link of version 7.
+
 ## A stolen train
 
 The API refuses changes at trains, but a thief speaks the link protocol. There were five ways in, and each has one small hook in `sync`:

@@ -22,11 +22,13 @@ import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.clock.WallTime;
 import tideline.record.Edit;
+import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.entry.TombstoneWatch;
 import tideline.store.api.Draft;
 import tideline.store.api.PreparedSnapshot;
+import tideline.store.api.RecordCursor;
 import tideline.store.api.SnapshotCost;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
@@ -319,6 +321,17 @@ public final class RocksStore implements Store {
     /** A view whose {@link View#step} is at least this shows the users as they are now. From any thread, without blocking. */
     public long usersChangedAtStep() {
         return memtables.usersChangedAtStep();
+    }
+
+    @Override
+    public boolean hasUsers() {
+        try (View view = view();
+                RecordCursor users = view.scan(Key.USERS, "", "")) {
+            return users.next();
+        } catch (StoreDamagedException _) {
+            // The listener has heard of it, and such a store can give a peer no users.
+            return false;
+        }
     }
 
     /** Replaces the listener. Any step that the new one misses is in a view that is taken after this call. */

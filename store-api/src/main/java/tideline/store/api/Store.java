@@ -157,4 +157,9 @@ public interface Store extends AutoCloseable {
 
     @Override
     void close();
+
+    /** Whether a user or a role has ever been saved, which release 0.4.0 cannot read. It may read one block. */
+    default boolean hasUsers() {
+        return false;
+    }
 }

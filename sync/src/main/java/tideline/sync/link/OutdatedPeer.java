@@ -3,6 +3,7 @@ package tideline.sync.link;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
+import tideline.sync.model.ProtocolVersions;
 
 /**
  * Refuses a peer that is too old to be served, once its writes have been fetched.
@@ -32,6 +33,10 @@ final class OutdatedPeer {
     /** Null if the peer can be served. */
     static @Nullable OutdatedPeer of(Link link, ClockMap newest, Environment env) {
         int least = env.settings().minPeerVersion();
+        if (link.version() < ProtocolVersions.NEWEST && env.store().hasUsers()) {
+            // It would refuse every block and snapshot that has a user, and ask again at once.
+            least = ProtocolVersions.NEWEST;
+        }
         if (link.version() >= least) {
             return null;
         }

@@ -22,6 +22,7 @@ import tideline.server.Config;
 import tideline.server.Config.Security;
 import tideline.server.TestServer;
 import tideline.server.Tunnel;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.Role;
 
 class UsersInAFleetTest {
@@ -228,6 +229,24 @@ class UsersInAFleetTest {
                     assertEquals(401, status.get());
                 }
             }
+        }
+    }
+
+    @Test
+    void aTrainOfThePreviousReleaseDeliversItsWritesAndIsToldToUpgrade() throws Exception {
+        Config usual = TestServer.config(dir, "train-1", Role.TRAIN, Security.LOOPBACK_ONLY, tunnel.address());
+        var previous = new Config(
+                usual.replica().withLinkVersion(ProtocolVersions.OLDEST),
+                usual.data(),
+                usual.http(),
+                usual.listen(),
+                usual.logRetention(),
+                usual.logMaxBytes(),
+                usual.security());
+        try (var train = new TestServer(previous)) {
+            admin.await(train.put(DEFECT, "{}").tag());
+
+            eventually("it is told", () -> train.get("/v1/status").text().contains("upgrade it"));
         }
     }
 
