@@ -30,9 +30,7 @@ public final class RestoredLevel implements Migration {
     @Override
     public Map<String, byte[]> convert(Storage storage, ReplicaSettings settings) {
         return ChecksummedFile.parse(storage.disk().readIfAble(FILE), ByteReader::varLong)
-                .or(() -> rosterShowsBaseline(storage, settings)
-                        ? Optional.of((long) FeatureLevel.BASELINE)
-                        : Optional.empty())
+                .or(() -> levelInRoster(storage, settings))
                 .map(level ->
                         Map.of(FeatureLevel.KEY, new ByteWriter().varLong(level).toBytes()))
                 .orElse(Map.of());
@@ -45,18 +43,21 @@ public final class RestoredLevel implements Migration {
 
     /**
      * For a depot whose backup an earlier build made, or that has lost its outbox. It had raised the level if it was level
-     * itself, and its roster had every writer and showed that every member supports the baseline.
+     * itself, and its roster had every writer and showed that every member supports that level.
      */
-    private static boolean rosterShowsBaseline(Storage storage, ReplicaSettings settings) {
+    private static Optional<Long> levelInRoster(Storage storage, ReplicaSettings settings) {
         if (storage.outbox().root().get(FeatureLevel.KEY) != null
                 || !(Memo.load(storage.disk()) instanceof ReplicaMetadata saved)) {
-            return false;
+            return Optional.empty();
         }
         var roster = new Roster(saved.state().roster());
-        return roster.disksOf(settings.name()).stream().anyMatch(own -> own.isDepot() && own.isLevel())
-                && storage.lineage().writers().stream().allMatch(roster::knows)
-                && roster.all().stream()
-                        .flatMap(listing -> listing.current().stream())
-                        .allMatch(disk -> disk.featureLevel() >= FeatureLevel.BASELINE);
+        boolean knewAllMembers =
+                roster.disksOf(settings.name()).stream().anyMatch(own -> own.isDepot() && own.isLevel())
+                        && storage.lineage().writers().stream().allMatch(roster::knows);
+        long supported = roster.all().stream()
+                .flatMap(listing -> listing.current().stream())
+                .mapToLong(disk -> disk.featureLevel())
+                .reduce(FeatureLevel.HIGHEST, Math::min);
+        return knewAllMembers && supported >= FeatureLevel.BASELINE ? Optional.of(supported) : Optional.empty();
     }
 }
