@@ -24,7 +24,7 @@ Comparing the train's stream with the parked parcel was rejected, because it fai
 
 ## Test
 
-`OperatorTest.aLossThatIsAcceptedAtATrainNeedsNoSecondCommand` failed before the fix. `LossAcceptedAtATrainTest` adds a depot that never saw the parcel, a log that has moved on, and a neighbour in between.
+A case of `OperatorTest` failed before the fix. Since a depot [believes a train only about itself](../believing-trains.md), that case needs `accept-loss --trust` on the depot too. `LossAcceptedAtATrainTest` adds a depot that never saw the parcel, a log that has moved on, and a neighbour in between.
 
 ## Cost
 

@@ -3,6 +3,7 @@ package tideline.simulator.world;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -20,6 +21,7 @@ import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.scripted.Script;
 import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.Wait;
 
 /**
  * Under TLS, a depot's write is lost for good. That depot and a carrier have parked a scrapped neighbour's write that followed
@@ -56,10 +58,17 @@ class OperatorTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aLossThatIsAcceptedAtATrainNeedsNoSecondCommand() {
+    void aLossThatIsAcceptedAtATrainReachesItsDepotOnceThatTrustsTheTrain() {
         fleet.runFor(ofSeconds(20));
         carrier.acceptLoss();
+        fleet.runFor(ofSeconds(30));
+        assertNull(read(depot, "parked"));
+        assertEquals(List.of(Wait.forSignaturesFrom("train-1")), depot.status().waitingFor());
 
+        depot.loop().run(() -> depot.replica().waiveSignatures("train-1").orElseThrow());
+
+        fleet.runFor(ofSeconds(30));
+        assertNotNull(read(depot, "parked"));
         fleet.converge();
     }
 

@@ -69,7 +69,7 @@ public final class NameChecks {
     }
 
     /** Both ends' parts on one link. */
-    final class Exchange implements LinkFeature {
+    private final class Exchange implements NameCheckFeature {
         private final Session session;
         private boolean isOwed;
         private @Nullable List<String> seen;
@@ -83,9 +83,8 @@ public final class NameChecks {
             unheardByPeer = isSpoken && session.isDepot() ? null : List.of();
         }
 
-        /** See {@link Session#unheardDepots}. */
-        @Nullable
-        List<String> unheardByPeer() {
+        @Override
+        public @Nullable List<String> unheardByPeer() {
             return unheardByPeer;
         }
 

@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import tideline.clock.CausalContext;
-import tideline.sync.trust.ShownMaps.Pending;
 
 /**
  * The signed maps that trains had shown when their links ended, so that stays which are each too short for the wait in
@@ -16,11 +15,11 @@ final class AbsentTrainsMaps {
     /** Beyond this, the maps whose writes have arrived go, and then those of the train that takes the most room. */
     private static final long MOST_BYTES = 4 << 20;
 
-    private record Left(List<Pending> maps, long bytes) {}
+    private record Left(List<PendingMap> maps, long bytes) {}
 
     private final Map<String, Left> byTrain = new LinkedHashMap<>();
 
-    void keep(String train, List<Pending> maps, CausalContext logged) {
+    void keep(String train, List<PendingMap> maps, CausalContext logged) {
         if (maps.isEmpty()) {
             return;
         }
@@ -39,7 +38,7 @@ final class AbsentTrainsMaps {
         }
     }
 
-    List<Pending> take(String train) {
+    List<PendingMap> take(String train) {
         return byTrain.remove(train) instanceof Left left ? left.maps() : List.of();
     }
 

@@ -26,21 +26,19 @@ final class ShownMaps {
     private static final int MOST_PENDING = 256;
     private static final int FEW_MAPS = 16;
 
-    record Pending(long arrivedMillis, SignedMap signed) {}
-
     private final Environment env;
     private final Session train;
     private final Trust trust;
-    private final Deque<Pending> pending = new ArrayDeque<>();
+    private final Deque<PendingMap> pending = new ArrayDeque<>();
     private final SignedMaps counted = new SignedMaps();
 
     /** Those that are counted, and not yet believed. */
-    private final Deque<Pending> awaitingDepots = new ArrayDeque<>();
+    private final Deque<PendingMap> awaitingDepots = new ArrayDeque<>();
 
     private final SignedMaps believed = new SignedMaps();
 
     /** @param earlier what {@link #unfinished} gave as the train's last link ended */
-    ShownMaps(Trust trust, Session train, List<Pending> earlier) {
+    ShownMaps(Trust trust, Session train, List<PendingMap> earlier) {
         env = trust.env();
         this.train = train;
         this.trust = trust;
@@ -77,12 +75,12 @@ final class ShownMaps {
     }
 
     void add(SignedMap signed) {
-        append(new Pending(env.nowMillis(), signed), pending);
+        append(new PendingMap(env.nowMillis(), signed), pending);
         review();
     }
 
     void review() {
-        while (pending.peek() instanceof Pending next
+        while (pending.peek() instanceof PendingMap next
                 && trust.sources().stream()
                         .filter(this::isBetterSource)
                         .allMatch(source -> hasHadItsChance(source, next))) {
@@ -91,7 +89,7 @@ final class ShownMaps {
                 append(next, awaitingDepots);
             }
         }
-        while (awaitingDepots.peek() instanceof Pending next && haveDepotsHadTheirChance(next)) {
+        while (awaitingDepots.peek() instanceof PendingMap next && haveDepotsHadTheirChance(next)) {
             keep(awaitingDepots.remove().signed(), believed);
         }
     }
@@ -100,15 +98,15 @@ final class ShownMaps {
      * The maps whose writes have yet to arrive. They keep the time that they have waited, but not their approval, since there
      * may be a better source by the time of the next link.
      */
-    List<Pending> unfinished() {
+    List<PendingMap> unfinished() {
         long leadBeganMillis = env.nowMillis() - (env.isDepot() ? DEPOTS_LEAD_MILLIS : SOURCES_LEAD_MILLIS);
-        List<Pending> waiting =
+        List<PendingMap> waiting =
                 Stream.concat(awaitingDepots.stream(), pending.stream()).toList();
         var waited = new SignedMaps();
         believed.all().forEach(waited::add);
         waiting.stream().filter(map -> map.arrivedMillis() <= leadBeganMillis).forEach(map -> waited.add(map.signed()));
         return Stream.concat(
-                        waited.all().stream().map(signed -> new Pending(leadBeganMillis, signed)),
+                        waited.all().stream().map(signed -> new PendingMap(leadBeganMillis, signed)),
                         waiting.stream().filter(map -> map.arrivedMillis() > leadBeganMillis))
                 .filter(map -> !env.logged().covers(map.signed().writes()))
                 .toList();
@@ -122,7 +120,7 @@ final class ShownMaps {
         return isNews;
     }
 
-    private static void append(Pending map, Deque<Pending> queue) {
+    private static void append(PendingMap map, Deque<PendingMap> queue) {
         if (queue.size() >= MOST_PENDING) {
             // The latest is most like the one before it, which then has nothing of its own to say.
             queue.removeLast();
@@ -130,14 +128,14 @@ final class ShownMaps {
         queue.add(map);
     }
 
-    private static boolean cover(Deque<Pending> maps, ClockMap tags) {
+    private static boolean cover(Deque<PendingMap> maps, ClockMap tags) {
         return tags.heads().stream()
                 .allMatch(tag ->
                         maps.stream().anyMatch(map -> map.signed().writes().headTick(tag.clock()) >= tag.tick()));
     }
 
     /** An operator who accepts a loss has said not to wait for absent depots. */
-    private boolean haveDepotsHadTheirChance(Pending map) {
+    private boolean haveDepotsHadTheirChance(PendingMap map) {
         // If no depot is level, the whole fleet is waiting for this train, and each refill from it takes a further
         // turn.
         long leadMillis = trust.isRefilledByTrains() ? SOURCES_LEAD_MILLIS : DEPOTS_LEAD_MILLIS;
@@ -151,7 +149,7 @@ final class ShownMaps {
         return env.isDepot() || (other.isWanted() && !train.isWanted());
     }
 
-    private boolean hasHadItsChance(Session source, Pending map) {
+    private boolean hasHadItsChance(Session source, PendingMap map) {
         return env.nowMillis() - map.arrivedMillis() >= SOURCES_LEAD_MILLIS
                 && (source.inbound().hasFailed()
                         || source.inbound().missingWrites() <= env.tuning().liveWrites());
