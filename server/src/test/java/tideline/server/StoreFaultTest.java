@@ -178,7 +178,7 @@ class StoreFaultTest {
                 long count = UnplacedWrites.print(folder, lines);
                 assertTrue(count > RECORDS - 300 && count < RECORDS, count + " lines");
             }
-            depot.call("POST", "/v1/batch", lines.toString()).expect(200);
+            importOnTheTrain(lines, depot);
             assertEquals(
                     700_000,
                     depot.get("/v1/records/photos/1")
@@ -513,7 +513,7 @@ class StoreFaultTest {
             try (DataFolder folder = DataFolder.open(file(""), "train")) {
                 UnplacedWrites.print(folder, lines);
             }
-            depot.call("POST", "/v1/batch", lines.toString()).expect(200);
+            importOnTheTrain(lines, depot);
 
             for (var body : Map.of("put", "{\"a\":1}", "removed", "{\"a\":0}", "null", "{\"a\":null}")
                     .entrySet()) {
@@ -565,7 +565,7 @@ class StoreFaultTest {
             try (DataFolder folder = DataFolder.open(file(""), "train")) {
                 UnplacedWrites.print(folder, lines);
             }
-            depot.call("POST", "/v1/batch", lines.toString()).expect(200);
+            importOnTheTrain(lines, depot);
 
             depot.call("PATCH", "/v1/records/c/large", "{\"plan\":null}").expect(200);
             List<String> bodies = new ArrayList<>();
@@ -575,6 +575,17 @@ class StoreFaultTest {
             String patched = "{\"a\":1,\"b\":2,\"c\":0,\"d\":2}";
             assertEquals(List.of(patched, patched, "{\"a\":1,\"b\":2,\"d\":2}", "{\"b\":2,\"d\":2}"), bodies);
             depot.get("/v1/records/c/gone").expect(404);
+        }
+    }
+
+    /** As the runbook says. Returns once the depot shows the copies. */
+    private void importOnTheTrain(StringWriter lines, TestServer depot) throws Exception {
+        depot.call("POST", "/v1/batch", lines.toString()).expect(409);
+        try (var train = train(depot.listenAddress())) {
+            train.call("POST", "/v1/accept-loss?force=true", "").expect(200);
+            train.call("POST", "/v1/batch", lines.toString()).expect(200);
+            String later = train.put("/v1/records/work/later", "{}").tag();
+            depot.get("/v1/records/work/later?timeout=60s&wait_for=" + later).expect(200);
         }
     }
 

@@ -1,6 +1,7 @@
 package tideline.simulator.scripted.state;
 
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CURRENT;
@@ -50,7 +51,23 @@ class UnrecordedMemberTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aWipedTrainGetsItsWritesBackThoughItFirstReachesADepotThatNeverHeardOfIt() {
+    void aWipedTrainAtADepotThatNeverHeardOfItWaitsForTheDepotThatDid() {
+        Machine train = wipeATrainThatOnlyAPartedDepotKnows();
+
+        fleet.runFor(ofSeconds(60));
+
+        assertEquals(RESTORING, train.state(), fleet::toString);
+        save(train, 5);
+        fleet.runFor(BEYOND_RETENTION);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWipedTrainWhoseNameIsWronglySaidToBeNewStillGetsItsWritesBack() {
+        isServedAndLosesNothing(sayNameIsNew(wipeATrainThatOnlyAPartedDepotKnows()));
+    }
+
+    private Machine wipeATrainThatOnlyAPartedDepotKnows() {
         List<Machine> depots = addDepots(2);
         fleet.converge();
         fleet.network().separate(depots.getFirst(), depots.getLast());
@@ -63,8 +80,7 @@ class UnrecordedMemberTest extends StateScript {
 
         wipe(train);
         move.run();
-
-        isServedAndLosesNothing(train);
+        return train;
     }
 
     private void handWritesToANewDepotThatThenLeaves(Machine writer) {
