@@ -136,5 +136,6 @@ What older pages call a *removal* is now a tombstone.
 - [An attack on where they meet](attack-on-the-seams.md)
 - [What the testers found](testers.md)
 - [Changed tests, judged](changed-tests.md)
+- [Tests changed since 7f750409, judged](changed-tests/since-7f750409.md)
 - [Tests changed since d8a37b6d, judged](changed-tests/since-d8a37b6d.md), and [those since dee485f8](changed-tests/since-dee485f8.md)
 - [The checks against the promises](checks)
