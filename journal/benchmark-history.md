@@ -509,3 +509,19 @@ These ran on one machine, at a tenth of the rates or less. [The journal](depot-l
 | `shared-uplink-20min-small.rig` | `9807006` | 107 | 173 | 0 | **24.6** |
 | `shared-uplink-halved.rig` | `3513d09` | 81 | 107 | 0 | **23.4** |
 | `shared-uplink-yard-small.rig`, 13 neighbours | `3513d09` | 8.8 | 13.4 | 0 | **10.5** |
+
+## During the work on release 0.4.0
+
+    bin/tideline bench catch-up --no-digest
+    bin/tideline bench local-writes --seconds 6 --no-digest
+
+These three runs of `23c6e13f` were on a 32-core AMD EPYC virtual machine, whose host was busy during the first. A catch-up takes about 15% longer than in release 0.3.0, and [the journal](cost-of-custody.md) has the comparison.
+
+| figure | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| ten minutes missed, seconds to current | 9.04 | 7.73 | 8.16 |
+| the train's CPU-seconds | 34.0 | 29.6 | 30.7 |
+| its clients' write p99 meanwhile, ms | 50 | 51 | 42 |
+| link bytes for a missed write | 9.31 | 9.31 | 9.30 |
+| local writes a second, singly | 5,200 | 18,600 | 17,700 |
+| local writes a second, in batches | 88,500 | 245,500 | 256,000 |

@@ -4,6 +4,8 @@ CI draws 100 fresh seeds. A failure is a real bug each time, in the system or in
 
 On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter audits, 11 of 70,000 failed. Models ran the sweeps and read the traces.
 
+During the work on release 0.5.0, a running sweep of 23 commits failed 7 of 9,000 seeds. One was N94. The other six had three causes, all new with [far links](far-links.md) or with trains that move back to their first depot, and all since fixed. Then 3,000 seeds passed on aa419aa1, and 3,000 more on faa4f3f0. Each of those batches had 1,500 plain seeds, 600 with `--revocations` and 900 with `--damage`.
+
 ## Open
 
 | commit | options | what happens |

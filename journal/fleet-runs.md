@@ -1,6 +1,6 @@
 # The fleet at size
 
-Runs of [the rig](../docs/rig.md) with real processes. **The storm of all 2,400 replicas at the full write rate met its targets at `0424b4a`**, with half a core to a replica.
+Runs of [the rig](../docs/rig.md) with real processes. **The storm of all 2,400 replicas at the full write rate met its targets at `0424b4a`**, with half a core to a replica. [Later commits do not](storm-after-the-collapse.md).
 Earlier runs, of older commits and some on fewer cores, missed them, and are kept below.
 
 Each figure is one run. Unless it says otherwise, machines were virtual, with 8 AMD EPYC cores and 31 GiB, in two sites 30 ms apart, and their

@@ -49,7 +49,7 @@ D63 and D64 in `PROMISES.md` were reworded for the new release in 8c7785b7, alth
 | check | commit | second judge's verdict |
 |---|---|---|
 | `strict_rig.py` asks for a digest again after the 503 of a damaged block, within the same minute. | 2a8a0075 | Accepted. |
-| The clients of `check-bad-depots` outwait a freeze. A write that had timed out was saved after the next one, which the check took for a fall. | 58d09ad7 | None was recorded. No rule changed. |
+| The clients of `check-bad-depots` outwait a freeze. A write that had timed out was saved after the next one, which the check took for a fall. | 58d09ad7 | Accepted. Only the clients' own timeout grew, so more of their writes have a known outcome. |
 
 ## Not landed
 

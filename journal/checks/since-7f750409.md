@@ -71,3 +71,7 @@ The scripts of N1 to N49, N47 aside, and of N701 to N707 ran on a92e78b2 or b4f7
 | N33 | A new disk refuses keys that do not name it, so we did not run it after b5bd11a3. | It passed when they did. |
 
 A first pass on 5e3353d6 was stopped for newer code, after 16 scripts had passed. A try of N23's replacement on that commit missed its case, since link version 8 had not landed.
+
+## Scripts that were replaced
+
+The first scripts for N21, N22, N23, N25 and N33 no longer reach their cases, because of documented changes. [Their replacements](replaced-scripts) passed. They import the helpers in `audit/known` and `audit/history`, and CI does not run them.
