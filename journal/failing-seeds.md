@@ -4,12 +4,14 @@ CI draws 100 fresh seeds. A failure is a real bug each time, in the system or in
 
 On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter audits, 11 of 70,000 failed. Models ran the sweeps and read the traces.
 
-During the work on release 0.5.0, a running sweep of 23 commits failed 7 of 9,000 seeds. One was N94. The other six had three causes, all new with [far links](far-links.md) or with trains that move back to their first depot, and all since fixed. Then 3,000 seeds passed on aa419aa1, and 3,000 more on faa4f3f0. Each of those batches had 1,500 plain seeds, 600 with `--revocations` and 900 with `--damage`.
+During the work on release 0.5.0, a running sweep of 23 commits failed 7 of 9,000 seeds. One was N94. The other six had three causes, all new with [far links](far-links.md) or with trains that move back to their first depot, and all since fixed. Then 3,000 seeds passed on aa419aa1, and 3,000 more on faa4f3f0, of whose changes one has since been undone. Each of those batches had 1,500 plain seeds, 600 with `--revocations` and 900 with `--damage`.
 
 ## Open
 
 | commit | options | what happens |
 |---|---|---|
+| 28be1c66 | `--revocations --seed 25` | After several disks are wiped, all ten replicas hold the same writes but stay `restoring`, since none counts as sound. It passes with [a change to the depots' wait undone](believing-trains.md), which may only hide it. It was not traced, and has no scripted test. |
+| 88d1fb71 | `--seed 453897116768` | All five depots of a ring are wiped, and the fleet misses the minute by 5 s. It converges afterwards. Its fix was the change that was undone. |
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
 | 7f750409 | `--revocations --seed 939028398287` | The same. The hub of five depots keeps 3,000 bytes of log and sends 50 kB/s. It gives each of three fellows two or more snapshots in a row, and each install makes that fellow's trains need another. |
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |

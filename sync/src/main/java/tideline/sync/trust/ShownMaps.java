@@ -136,13 +136,10 @@ final class ShownMaps {
 
     /** An operator who accepts a loss has said not to wait for absent depots. */
     private boolean haveDepotsHadTheirChance(PendingMap map) {
-        // If no depot is level, the whole fleet is waiting for this train, and each refill from it takes a further
-        // turn.
-        long leadMillis = trust.isRefilledByTrains() ? SOURCES_LEAD_MILLIS : DEPOTS_LEAD_MILLIS;
         return !env.isDepot()
                 || trust.isOnlyDepot()
                 || train.inbound().isLastResort()
-                || Math.max(map.arrivedMillis(), trust.allInReachSinceMillis()) <= env.nowMillis() - leadMillis;
+                || Math.max(map.arrivedMillis(), trust.allInReachSinceMillis()) <= env.nowMillis() - DEPOTS_LEAD_MILLIS;
     }
 
     private boolean isBetterSource(Session other) {

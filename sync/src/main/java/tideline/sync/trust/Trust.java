@@ -32,7 +32,6 @@ public final class Trust {
     private final List<WaitSource> exchanges = new ArrayList<>();
     private volatile List<Wait> waits = List.of();
     private boolean hasTicked;
-    private boolean isRefilledByTrains;
     private List<String> depotsOutOfReach = List.of();
     private long allInReachSinceMillis = Long.MAX_VALUE;
 
@@ -51,7 +50,6 @@ public final class Trust {
     public void tick(StateMemory memory) {
         OwnEntry own = memory.own();
         if (env.isDepot()) {
-            isRefilledByTrains = !own.isLevel() && memory.dependsOnTrains();
             depotsOutOfReach = memory.depotsOutOfReach();
             allInReachSinceMillis =
                     depotsOutOfReach.isEmpty() ? Math.min(allInReachSinceMillis, env.nowMillis()) : Long.MAX_VALUE;
@@ -89,11 +87,6 @@ public final class Trust {
     /** The greatest long while some depot is out of reach. */
     long allInReachSinceMillis() {
         return allInReachSinceMillis;
-    }
-
-    /** Whether every depot is in reach, and neither this one nor any that it is linked to is level. */
-    boolean isRefilledByTrains() {
-        return isRefilledByTrains;
     }
 
     boolean isOnlyDepot() {
