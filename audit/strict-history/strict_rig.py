@@ -20,6 +20,20 @@ DISK_MIB = 400
 BALLAST_MBIT = 24
 
 
+def mount_own_disks(fleet):
+    for node in fleet.replicas:
+        place = types.SimpleNamespace(dir=fleet.dir, replicas=[])
+        node.device = own_disks.Replica(place, node.name, node.role).use_disk("ext4", DISK_MIB)
+        node.data = node.device.data
+
+
+def keep_logs_and_unmount(fleet, folder):
+    for log in fleet.dir.glob("*.log"):
+        shutil.copy(log, folder)
+    for mount in filter(os.path.ismount, fleet.dir.iterdir()):
+        own_disks.works("umount", "-l", mount)
+
+
 class Rig:
     def __init__(self, fleet, options):
         self.fleet, self.nodes, self.options, self.random = fleet, fleet.replicas, options, random.Random(options.seed)
@@ -31,10 +45,8 @@ class Rig:
         for node in self.nodes:
             node.env, node.disk = {}, 0  # the disk's number rises when it is replaced
             node.launcher = options.previous or LAUNCHER
-            if NEED_ROOT.intersection(options.faults):
-                place = types.SimpleNamespace(dir=fleet.dir, replicas=[])
-                node.device = own_disks.Replica(place, node.name, node.role).use_disk("ext4", DISK_MIB)
-                node.data = node.device.data
+        if NEED_ROOT.intersection(options.faults):
+            mount_own_disks(fleet)
         for relay in fleet.relays:
             self.record_changes_of(relay)
 
@@ -123,7 +135,4 @@ def record(options, folder):
                     break
             (folder / "history.json").write_text(json.dumps(rig.clients.stop()))
         finally:
-            for log in fleet.dir.glob("*.log"):
-                shutil.copy(log, folder)
-            for mount in filter(os.path.ismount, fleet.dir.iterdir()):
-                own_disks.works("umount", "-l", mount)
+            keep_logs_and_unmount(fleet, folder)
