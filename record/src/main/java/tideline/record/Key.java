@@ -13,6 +13,9 @@ public record Key(String collection, String id) {
     /** Holds the users and roles. It is no {@linkplain #isCollection name that a client can give}. */
     public static final String USERS = "_users";
 
+    /** Holds the definitions of indexes. */
+    public static final String INDEXES = "tideline-indexes";
+
     /** The order of scans and exports: by collection, and then by the bytes of the id. */
     public static final Comparator<Key> ORDER = Comparator.comparing(Key::collection)
             .thenComparing(key -> key.id().getBytes(UTF_8), Arrays::compareUnsigned);

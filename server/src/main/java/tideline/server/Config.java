@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tideline.record.range.Scope;
 import tideline.server.net.Address;
 import tideline.sync.model.ReplicaSettings;
 
@@ -12,6 +13,7 @@ import tideline.sync.model.ReplicaSettings;
  *
  * @param listen where peers may dial it, or null if it only dials
  * @param vmclock the device by which a hypervisor tells of a revert, or null if there is none
+ * @param scope the records that it is to hold
  */
 public record Config(
         ReplicaSettings replica,
@@ -21,7 +23,8 @@ public record Config(
         Duration logRetention,
         long logMaxBytes,
         Security security,
-        @Nullable Path vmclock) {
+        @Nullable Path vmclock,
+        Scope scope) {
 
     public Config(
             ReplicaSettings replica,
@@ -31,15 +34,19 @@ public record Config(
             Duration logRetention,
             long logMaxBytes,
             Security security) {
-        this(replica, data, http, listen, logRetention, logMaxBytes, security, null);
+        this(replica, data, http, listen, logRetention, logMaxBytes, security, null, Scope.ALL);
     }
 
     public Config withVmclock(@Nullable Path device) {
-        return new Config(replica, data, http, listen, logRetention, logMaxBytes, security, device);
+        return new Config(replica, data, http, listen, logRetention, logMaxBytes, security, device, scope);
+    }
+
+    public Config withScope(Scope other) {
+        return new Config(replica, data, http, listen, logRetention, logMaxBytes, security, vmclock, other);
     }
 
     Config withListen(@Nullable Address other) {
-        return new Config(replica, data, http, other, logRetention, logMaxBytes, security, vmclock);
+        return new Config(replica, data, http, other, logRetention, logMaxBytes, security, vmclock, scope);
     }
 
     public record CertificateFiles(Path chain, Path key) {}

@@ -20,6 +20,7 @@ import tideline.log.LogDamagedException;
 import tideline.log.LogInspection;
 import tideline.log.LogLimits;
 import tideline.log.outbox.Outbox;
+import tideline.record.range.Scope;
 import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
 import tideline.store.RocksStore;
@@ -45,7 +46,7 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
     private static final Duration DEFAULT_RECLAIM_AFTER = Duration.ofHours(24);
 
     /** Repairs or sets aside whatever is damaged, and starts from what is sound. Peers supply the rest. */
-    static StoredReplica open(Config config, DataFolder folder, Host host) throws IOException {
+    static StoredReplica open(Config config, DataFolder folder, Host host) throws IOException, StartupException {
         var copies = new CopyDetector(folder.log());
         if (copies.wasCopied()) {
             doubt(new FileDisk(folder.log()));
@@ -68,7 +69,8 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
         }
     }
 
-    private static StoredReplica openMending(Config config, DataFolder folder, Host host) throws IOException {
+    private static StoredReplica openMending(Config config, DataFolder folder, Host host)
+            throws IOException, StartupException {
         var mender = new DamageAtStart(folder);
         while (mender.mayGoOn()) {
             try {
@@ -103,7 +105,8 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
         }
     }
 
-    private static StoredReplica openAsItIs(Config config, DataFolder folder, Host host) throws IOException {
+    private static StoredReplica openAsItIs(Config config, DataFolder folder, Host host)
+            throws IOException, StartupException {
         if (Quarantine.isCondemned(folder.store())) {
             throw new StoreDamagedException("the store has been found damaged");
         }
@@ -137,6 +140,7 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
 
                 throw new StoreDamagedException("the store holds writes whose lineage is lost");
             }
+            takeScope(store, config.scope());
             damage.addAll(SuspectTables.check(folder.store()));
             lineageCopy.save();
             store.beforeEachIngest(lineageCopy::save);
@@ -172,6 +176,18 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
                 }
             }
         }
+    }
+
+    private static void takeScope(RocksStore store, Scope wanted) throws StartupException {
+        if (store.scope().equals(wanted)) {
+            return;
+        }
+        if (!store.applied().isEmpty()) {
+            throw new StartupException(
+                    "this folder holds the scope %s, which cannot be changed to %s. Start it with the same --scope flags as before"
+                            .formatted(store.scope(), wanted));
+        }
+        store.restrictTo(wanted);
     }
 
     private static ReplicaSettings settingsFor(Config config, DataFolder folder) {

@@ -26,6 +26,7 @@ import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.entry.TombstoneWatch;
+import tideline.record.range.Scope;
 import tideline.store.api.Draft;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.RecordCursor;
@@ -130,6 +131,11 @@ public final class RocksStore implements Store {
     }
 
     @Override
+    public Scope scope() {
+        return memtables.contents().applied().scope();
+    }
+
+    @Override
     public ClockMap applied() {
         return memtables.contents().applied().map();
     }
@@ -185,9 +191,9 @@ public final class RocksStore implements Store {
     public void applyLocal(List<Write> writes, List<TickRanges> spans) {
         long highestStamp = writes.stream().mapToLong(Write::stamp).max().orElse(0);
         List<SortedRun> runs = List.of(WriteSorter.writes(writes));
-        memtables.add(runs, applied -> applied.advance(spans, highestStamp));
+        List<SortedRun> kept = memtables.add(runs, applied -> applied.advance(spans, highestStamp));
         flushIfDue();
-        memtables.listener().afterWrites(runs, false);
+        memtables.listener().afterWrites(kept, false);
     }
 
     @Override
@@ -258,9 +264,15 @@ public final class RocksStore implements Store {
                     @Override
                     public void install(StagedFiles staging, ClockMap map, long highestStamp, ClockMap reclaimed) {
                         memtables.install(
-                                staging, new AppliedMaps(map, highestStamp, new ReclaimProgress(reclaimed, false)));
+                                staging,
+                                new AppliedMaps(map, highestStamp, new ReclaimProgress(reclaimed, false), scope()));
                         sweeper.request();
                         memtables.listener().afterInstall();
+                    }
+
+                    @Override
+                    public Scope scope() {
+                        return RocksStore.this.scope();
                     }
 
                     @Override
@@ -311,6 +323,15 @@ public final class RocksStore implements Store {
     public void reclaim(ClockMap map) {
         memtables.relabel(now -> now.raisedTo(map, lineage));
         sweeper.request();
+    }
+
+    /**
+     * Gives a new store its scope, durably. Call it before anything is applied.
+     *
+     * @throws IllegalStateException if the store has writes
+     */
+    public void restrictTo(Scope scope) {
+        memtables.restrictTo(scope);
     }
 
     /** As {@link #view}, with the rows as they are stored. */
@@ -448,9 +469,9 @@ public final class RocksStore implements Store {
         List<TickRanges> spans = blocks.stream().map(Block::ranges).toList();
         long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElse(0);
         List<SortedRun> runs = parallelBlockSorter.fold(blocks);
-        memtables.add(runs, applied -> applied.advance(spans, highestStamp));
+        List<SortedRun> kept = memtables.add(runs, applied -> applied.advance(spans, highestStamp));
         flushIfDue();
-        memtables.listener().afterWrites(runs, true);
+        memtables.listener().afterWrites(kept, true);
     }
 
     /** A backlog is gathered for longer: each row on disk then stands for more writes, and reads search fewer files. */

@@ -18,6 +18,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import tideline.base.ReleaseVersion;
+import tideline.record.range.Scope;
 import tideline.server.Config;
 import tideline.server.Server;
 import tideline.server.StartupException;
@@ -349,7 +350,8 @@ public final class ServeCommand implements Callable<Integer> {
                 maxBytes,
                 new Config.Security(
                         tls, httpTls, tokens, insecure, allowedHosts, allowedOrigins, isolated, httpCertificate()),
-                vmclock == null && Files.exists(Path.of(USUAL_VMCLOCK)) ? Path.of(USUAL_VMCLOCK) : vmclock);
+                vmclock == null && Files.exists(Path.of(USUAL_VMCLOCK)) ? Path.of(USUAL_VMCLOCK) : vmclock,
+                Scope.ALL);
     }
 
     private ReplicaSettings settings(@Nullable Address address) {

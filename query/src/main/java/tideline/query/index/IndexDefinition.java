@@ -30,7 +30,7 @@ import tideline.store.api.View;
  * fleet by the same means as any write, through replicas that know nothing of indexes too.
  */
 public record IndexDefinition(String collection, String name, List<FieldPath> fields) {
-    public static final String COLLECTION = "tideline-indexes";
+    public static final String COLLECTION = Key.INDEXES;
 
     private static final String FIELDS = "fields";
 

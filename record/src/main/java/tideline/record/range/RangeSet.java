@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
 import tideline.record.Key;
 
 /**
@@ -46,6 +48,17 @@ public final class RangeSet {
                 .map(RecordRange::parse)
                 .toList();
         return ranges.size() < texts.size() ? ALL : of(ranges);
+    }
+
+    public static RangeSet readFrom(ByteReader in) {
+        return in.bool() ? ALL : of(in.list(RecordRange::readFrom));
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.bool(isAll);
+        if (!isAll) {
+            out.list(ranges, RecordRange::writeTo);
+        }
     }
 
     public boolean isAll() {

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.Optional;
+import tideline.base.bytes.ByteReader;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.MalformedException;
 import tideline.record.Key;
 
 /**
@@ -100,6 +103,21 @@ public final class RecordRange {
                 collection,
                 isBelow(from, other.from) ? other.firstPrefix : firstPrefix,
                 isBelow(until, other.until) ? lastPrefix : other.lastPrefix));
+    }
+
+    void writeTo(ByteWriter out) {
+        out.string(collection).string(firstPrefix).string(lastPrefix);
+    }
+
+    static RecordRange readFrom(ByteReader in) {
+        var range = new RecordRange(in.string(), in.string(), in.string());
+        MalformedException.unless(
+                Key.isStoredCollection(range.collection)
+                        && Math.max(range.from.length, range.until.length)
+                                <= Key.MAX_COLLECTION_BYTES + 1 + Key.MAX_ID_BYTES
+                        && isBelow(range.from, range.until),
+                "illegal range");
+        return range;
     }
 
     /** One range for this and another that starts no sooner, if no key lies between them. */

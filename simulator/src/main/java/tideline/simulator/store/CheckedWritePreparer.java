@@ -11,6 +11,7 @@ import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.entry.StoredRecord;
 import tideline.record.origin.WritePreparer;
+import tideline.record.range.Scope;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
@@ -61,6 +62,11 @@ final class CheckedWritePreparer {
         @Override
         public StoredRecord find(Key key) {
             return shown.stateOf(key);
+        }
+
+        @Override
+        public Scope scope() {
+            return shown.scope();
         }
 
         @Override

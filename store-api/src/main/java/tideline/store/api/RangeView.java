@@ -13,6 +13,7 @@ import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
 import tideline.record.range.RangeSet;
 import tideline.record.range.RecordRange;
+import tideline.record.range.Scope;
 
 /**
  * The part of a view that lies within some ranges. Every read that a client makes goes through one. No range includes the
@@ -42,6 +43,11 @@ public final class RangeView implements View {
     @Override
     public RangeSet shownRanges() {
         return ranges;
+    }
+
+    @Override
+    public Scope scope() {
+        return view.scope();
     }
 
     @Override

@@ -11,6 +11,7 @@ import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
+import tideline.record.range.Scope;
 
 /**
  * The merged state of the writes applied so far. The log is its write-ahead log: after a crash it holds at least what
@@ -23,6 +24,11 @@ import tideline.record.block.Block;
 public interface Store extends AutoCloseable {
     /** What a view taken now would show. From any thread, without blocking. */
     ClockMap applied();
+
+    /** The records that it keeps. A write to any other only advances its maps. From any thread, without blocking. */
+    default Scope scope() {
+        return Scope.ALL;
+    }
 
     /** What a crash would leave. From any thread, without blocking. */
     ClockMap flushed();

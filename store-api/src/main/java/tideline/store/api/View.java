@@ -6,11 +6,17 @@ import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.entry.StoredRecord;
 import tideline.record.range.RangeSet;
+import tideline.record.range.Scope;
 
 /** The store at one instant. For one thread at a time; cheap to take, but holds disk space until it is closed. */
 public interface View extends AutoCloseable {
     /** Exactly the writes that this view shows. */
     ClockMap applied();
+
+    /** Its store's. It finds no record outside this, whether or not one exists. */
+    default Scope scope() {
+        return Scope.ALL;
+    }
 
     /** The records that it shows, for a reader that finds matches without asking the view, as an index does. */
     default RangeSet shownRanges() {

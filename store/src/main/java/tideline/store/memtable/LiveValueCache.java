@@ -29,6 +29,7 @@ import tideline.record.origin.RecordEdits;
 import tideline.record.origin.StampChooser;
 import tideline.record.origin.TooMuchToReplaceException;
 import tideline.record.origin.WritePreparer;
+import tideline.record.range.Scope;
 import tideline.store.api.Draft;
 import tideline.store.work.WorkerPool;
 
@@ -41,6 +42,8 @@ public final class LiveValueCache {
     /** A store at one instant. Several threads may read it at once. */
     public interface Records {
         StoredRecord find(Key key);
+
+        Scope scope();
 
         long highestStamp();
 
@@ -183,7 +186,8 @@ public final class LiveValueCache {
         void takeAll(List<RecordEdits> records) {
             Set<Key> recurring = records.stream()
                     .map(RecordEdits::key)
-                    .filter(LiveValueCache.this::recurs)
+                    // What a write outside the scope replaces must not depend on what happens to be kept here.
+                    .filter(key -> view.scope().contains(key) && recurs(key))
                     .collect(toSet());
             forEach(records, record -> take(record, recurring.contains(record.key())));
         }

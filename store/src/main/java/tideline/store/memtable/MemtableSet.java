@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
 import tideline.clock.Lineage;
 import tideline.record.Key;
+import tideline.record.range.Scope;
 import tideline.store.memtable.StoreState.Layer;
 import tideline.store.rocks.DiskView;
 import tideline.store.rocks.RangeCompaction;
@@ -98,8 +99,10 @@ public final class MemtableSet implements AutoCloseable {
         throw new IllegalStateException("the store is closed");
     }
 
-    /** Shows more runs, and the map that goes with them, at one instant. */
-    public void add(List<SortedRun> runs, UnaryOperator<AppliedMaps> advance) {
+    /** Shows more runs, and the map that goes with them, at one instant. Returns what the scope has kept of them. */
+    public List<SortedRun> add(List<SortedRun> given, UnaryOperator<AppliedMaps> advance) {
+        Scope scope = contents().applied().scope();
+        List<SortedRun> runs = given.stream().map(run -> run.within(scope)).toList();
         runs.forEach(run -> appliedBytes.add(run.inputBytes()));
         boolean hasUsers = runs.stream().anyMatch(run -> run.bytesIn(USERS) > 0);
         update(now -> {
@@ -115,6 +118,7 @@ public final class MemtableSet implements AutoCloseable {
             Layer merged = Layer.merge(parts);
             update(now -> now.replacing(parts, merged));
         }
+        return runs;
     }
 
     /** Returns once no step is under way that the listener before was told of. */
@@ -254,6 +258,19 @@ public final class MemtableSet implements AutoCloseable {
             ReclaimProgress changed = change.apply(flushed.reclaimProgress());
             try (StagedFiles nothing = database.stage()) {
                 ingest(nothing, flushed.with(changed), (now, rows) -> now.afterRelabel(rows, changed));
+            }
+        });
+    }
+
+    /** As {@code RocksStore#restrictTo}. */
+    public void restrictTo(Scope scope) {
+        whileIngesting(() -> {
+            AppliedMaps empty = contents().applied();
+            if (!empty.map().isEmpty()) {
+                throw new IllegalStateException("the store has writes");
+            }
+            try (StagedFiles nothing = database.stage()) {
+                ingest(nothing, empty.with(scope), (_, rows) -> StoreState.of(rows));
             }
         });
     }

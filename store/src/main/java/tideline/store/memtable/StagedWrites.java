@@ -72,7 +72,9 @@ final class StagedWrites {
             List<Block> encoded = Blocks.encode(slice, lineage);
             packed.spend(Blocks.sizeBytes(encoded));
             blocks.addAll(encoded);
-            staging.write(WriteSorter.writes(slice).cursor());
+            staging.write(WriteSorter.writes(slice)
+                    .within(memtables.contents().applied().scope())
+                    .cursor());
             slice.clear();
             sliceBytes = 0;
         }

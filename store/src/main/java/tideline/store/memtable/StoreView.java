@@ -14,6 +14,7 @@ import tideline.record.Key;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
+import tideline.record.range.Scope;
 import tideline.store.api.RecordCursor;
 import tideline.store.memtable.HotRecordCache.Known;
 import tideline.store.rocks.DiskCursor;
@@ -38,6 +39,11 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
         this.contents = contents;
         this.disk = contents.disk().rows();
         this.hot = hot;
+    }
+
+    @Override
+    public Scope scope() {
+        return contents.applied().scope();
     }
 
     @Override

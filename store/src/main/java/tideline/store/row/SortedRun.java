@@ -10,6 +10,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.record.entry.EntrySource;
+import tideline.record.range.Scope;
 
 /**
  * Immutable rows with distinct keys, in order. One array holds them all, so the collector has nothing to trace, and
@@ -73,6 +74,18 @@ public final class SortedRun {
                 roomy.rowBytes,
                 roomy.size,
                 0);
+    }
+
+    /** Itself, unless it has rows outside the scope. */
+    public SortedRun within(Scope scope) {
+        if (scope.isAll()
+                || KeyRanges.of(scope.stored()).stream().mapToInt(this::bytesIn).sum() == rowBytes) {
+            return this;
+        }
+        return sifted(new KeyRange(RowKeys.first(), null), (row, entries) -> {
+            entries.raw(row.bytes(), row.stateFrom(), row.stateSize());
+            return scope.contains(row.bytes(), row.keyFrom(), row.stateFrom());
+        });
     }
 
     public int size() {

@@ -12,6 +12,7 @@ import tideline.record.Key;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.StoredRecord;
 import tideline.record.range.RangeSet;
+import tideline.record.range.Scope;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.View;
 
@@ -61,6 +62,11 @@ final class PacedView implements View {
     PacedView(View view, Pace pace) {
         this.view = view;
         this.pace = pace;
+    }
+
+    @Override
+    public Scope scope() {
+        return view.scope();
     }
 
     @Override

@@ -13,10 +13,12 @@ import tideline.clock.Lineage;
 import tideline.record.block.Block;
 import tideline.record.entry.TombstoneListener;
 import tideline.record.entry.TombstoneWatch;
+import tideline.record.range.Scope;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.rocks.StagedFiles;
 import tideline.store.row.KeyRange;
 import tideline.store.row.RowKeys;
+import tideline.store.row.ScopedRows;
 import tideline.store.row.SortedRun;
 import tideline.store.row.StoreListener;
 import tideline.store.row.WriteSorter;
@@ -31,6 +33,8 @@ public final class SnapshotStager implements SnapshotInstaller {
     /** The store that it stages for. */
     public interface Target {
         RowSource view();
+
+        Scope scope();
 
         StoreListener listener();
 
@@ -103,8 +107,8 @@ public final class SnapshotStager implements SnapshotInstaller {
         }
         tombstones = new CheckedTombstones(target.watch());
         users = new UsersGuard();
-        StagedTables tables =
-                new StagedTables(staging, lineage, held.join(floor, lineage), target.listener(), tombstones, users);
+        StagedTables tables = new StagedTables(
+                staging, lineage, held.join(floor, lineage), target.scope(), target.listener(), tombstones, users);
         snapshot = new ChunkStager(map, tables, jobs, target::view, mergeBytes);
     }
 
@@ -200,7 +204,7 @@ public final class SnapshotStager implements SnapshotInstaller {
             List<SortedRun> runs = taken.stream()
                     .map(block -> WriteSorter.blocks(List.of(block), listener))
                     .toList();
-            staging.write(new KeyRange(RowKeys.first(), null).of(runs));
+            staging.write(ScopedRows.of(new KeyRange(RowKeys.first(), null).of(runs), target.scope()));
         });
     }
 }

@@ -8,8 +8,10 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.record.entry.TombstoneListener;
 import tideline.record.page.PageContext;
+import tideline.record.range.Scope;
 import tideline.store.rocks.StagedFiles;
 import tideline.store.row.RowCursor;
+import tideline.store.row.ScopedRows;
 import tideline.store.row.StoreListener;
 import tideline.store.row.StoreListener.StagedRows;
 
@@ -26,14 +28,16 @@ record StagedTables(
         StagedFiles staging,
         Lineage lineage,
         ClockMap held,
+        Scope scope,
         StoreListener listener,
         TombstoneListener watch,
         UsersGuard users) {
 
     /** @param name stands for these rows and no others */
-    void write(String name, Supplier<RowCursor> rows) {
+    void write(String name, Supplier<RowCursor> received) {
+        Supplier<RowCursor> rows = () -> ScopedRows.of(received.get(), scope);
         boolean wasCached = staging.writeCached(
-                "%s-%x".formatted(name, held.hashCode()),
+                "%s-%x-%x".formatted(name, held.hashCode(), scope.hashCode()),
                 () -> new ObservedCursor(users.check(rows.get()), listener.stageFile()));
         List<StagedRows> watchers = wasCached ? listener.stageFile() : List.of();
         if (!watchers.isEmpty()) {

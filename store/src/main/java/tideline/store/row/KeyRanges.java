@@ -1,0 +1,17 @@
+package tideline.store.row;
+
+import java.util.List;
+import tideline.record.range.RangeSet;
+
+/** A {@link RangeSet} as ranges of rows' keys, in order. */
+public final class KeyRanges {
+    private KeyRanges() {}
+
+    public static List<KeyRange> of(RangeSet ranges) {
+        return ranges.isAll()
+                ? List.of(new KeyRange(RowKeys.first(), null))
+                : ranges.ranges().stream()
+                        .map(range -> new KeyRange(range.fromKey(), range.untilKey()))
+                        .toList();
+    }
+}

@@ -1,0 +1,93 @@
+package tideline.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static tideline.store.TestReplica.put;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tideline.clock.ClockMap;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Write;
+import tideline.record.range.Scope;
+
+class ScopedStoreTest {
+    private static final Scope B_TO_C = Scope.parse(List.of("things/b..c"));
+
+    private TestReplica depot;
+    private TestReplica train;
+
+    @BeforeEach
+    void open(@TempDir Path root) {
+        depot = new TestReplica("depot", root.resolve("depot"), TestReplica.SMALL_PAGES);
+        train = new TestReplica("train", root.resolve("train"), TestReplica.SMALL_PAGES);
+        train.store.restrictTo(B_TO_C);
+        depot.write(
+                Stream.of("a1", "b1", "c9", "d1").map(id -> put(id, "n", "1")).toList(), 0);
+        var index = new Key(Key.INDEXES, "things/n");
+        depot.write(List.of(new Edit(Op.PUT, Merge.LATEST, index, List.of(Field.of("n", "1")), List.of())), 0);
+    }
+
+    @AfterEach
+    void close() {
+        depot.close();
+        train.close();
+    }
+
+    @Test
+    void peersWritesOutsideTheScopeOnlyAdvanceTheMap() {
+        train.receive(train.missingFrom(depot), depot.lineage);
+        assertHoldsItsPart();
+    }
+
+    @Test
+    void aSnapshotIsCutToTheScope() {
+        train.installFrom(depot, ClockMap.EMPTY);
+        assertHoldsItsPart();
+    }
+
+    @Test
+    void theScopeOutlivesACrashBeforeAnyFlushAndAReclaim() {
+        train.receive(train.missingFrom(depot), depot.lineage);
+        train.crash();
+        train.store.reclaim(train.store.applied());
+        train.crash();
+        assertHoldsItsPart();
+    }
+
+    @Test
+    void ownWritesOutsideTheScopeAreNotKeptAndReplaceNothing() {
+        train.receive(train.missingFrom(depot), depot.lineage);
+        for (int round = 0; round < 4; round++) {
+            List<Write> writes = train.write(List.of(put("a1", "f" + round, "2")), 0);
+            assertEquals(List.of(), writes.getFirst().replaces());
+            depot.receive(writes, train.lineage);
+        }
+        assertHoldsItsPart();
+    }
+
+    @Test
+    void aStoreWithWritesCannotBeRestricted() {
+        assertThrows(IllegalStateException.class, () -> depot.store.restrictTo(B_TO_C));
+        assertEquals(Scope.ALL, depot.store.scope());
+    }
+
+    private void assertHoldsItsPart() {
+        assertEquals(B_TO_C, train.store.scope());
+        assertEquals(depot.store.applied(), train.store.applied());
+        assertEquals(
+                List.of("b1", "c9", "things/n"),
+                TestReplica.export(train.store).stream()
+                        .map(record -> record.key().id())
+                        .toList());
+    }
+}
