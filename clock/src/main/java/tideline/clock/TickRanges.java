@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 
 /**
@@ -62,6 +64,55 @@ public final class TickRanges {
                 Arrays.stream(clocks).map(firsts::get).toArray(),
                 Arrays.stream(clocks).map(lasts::get).toArray(),
                 openings);
+    }
+
+    /** The same writes, with other definitions of the clocks that they open. */
+    public TickRanges withOpenings(List<Clock> others) {
+        return new TickRanges(clocks, firstTicks, lastTicks, others);
+    }
+
+    /** Those of the writes that are not held, which may be none. */
+    public TickRanges after(CausalContext held) {
+        long[] firsts = new long[size()];
+        Arrays.setAll(firsts, i -> Math.max(firstTicks[i], held.tickOf(clocks[i]) + 1));
+        if (Arrays.equals(firsts, firstTicks)) {
+            return this;
+        }
+        int[] kept = IntStream.range(0, size())
+                .filter(i -> firsts[i] <= lastTicks[i])
+                .toArray();
+        return new TickRanges(
+                Arrays.stream(kept).mapToLong(i -> clocks[i]).toArray(),
+                Arrays.stream(kept).mapToLong(i -> firsts[i]).toArray(),
+                Arrays.stream(kept).mapToLong(i -> lastTicks[i]).toArray(),
+                openings.stream()
+                        .filter(opening -> firsts[indexOf(opening.id())] == 1)
+                        .toList());
+    }
+
+    /** These writes and those of a later stretch of log. Null if that skips or repeats a tick. */
+    public @Nullable TickRanges followedBy(TickRanges next) {
+        int most = size() + next.size();
+        long[] allClocks = new long[most];
+        long[] firsts = new long[most];
+        long[] lasts = new long[most];
+        int count = 0;
+        for (int i = 0, j = 0; i < size() || j < next.size(); count++) {
+            int order = i == size() ? 1 : j == next.size() ? -1 : Long.compare(clocks[i], next.clocks[j]);
+            if (order == 0 && lastTicks[i] + 1 != next.firstTicks[j]) {
+                return null;
+            }
+            allClocks[count] = order <= 0 ? clocks[i] : next.clocks[j];
+            firsts[count] = order <= 0 ? firstTicks[i] : next.firstTicks[j];
+            lasts[count] = order < 0 ? lastTicks[i] : next.lastTicks[j];
+            i += order <= 0 ? 1 : 0;
+            j += order >= 0 ? 1 : 0;
+        }
+        return new TickRanges(
+                Arrays.copyOf(allClocks, count),
+                Arrays.copyOf(firsts, count),
+                Arrays.copyOf(lasts, count),
+                Stream.concat(openings.stream(), next.openings.stream()).toList());
     }
 
     public int size() {

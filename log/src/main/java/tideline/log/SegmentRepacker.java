@@ -5,7 +5,7 @@ import java.util.List;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 
-/** Joins a segment's small blocks, which compress badly, and leaves its large ones as they are. */
+/** Joins a segment's small blocks, which compress badly, and leaves its large and its sparse ones as they are. */
 record SegmentRepacker(int largeWrites) {
     private static final int LARGE_RAW_BYTES = 3 << 20;
 
@@ -44,6 +44,6 @@ record SegmentRepacker(int largeWrites) {
     }
 
     private boolean isSmall(Block block) {
-        return block.writeCount() < largeWrites && block.rawBytes() < LARGE_RAW_BYTES;
+        return !block.isSparse() && block.writeCount() < largeWrites && block.rawBytes() < LARGE_RAW_BYTES;
     }
 }

@@ -25,6 +25,9 @@ import tideline.record.column.BitUnpacker;
  * A run of writes in log order, packed for disk and wire alike. Immutable, and readable with no other block at hand.
  *
  * <p>The header says which writes are inside, so a source can choose and send a block without opening it.
+ *
+ * <p>A <i>sparse</i> block accounts for every tick of its ranges, but has rows only for the writes within a scope. A depot
+ * makes it for one train, and it never leaves that train, since nobody else could tell which writes it lacks.
  */
 public final class Block {
     /** No block is longer, and none is larger when decoded. */
@@ -73,18 +76,28 @@ public final class Block {
         }
     }
 
-    /** As {@link #parse}, for one of many that a peer has sent at once. */
+    /** As {@link #parse}, for one of many that a peer has sent at once. It must not be sparse. */
     public static Block parseFromPeer(byte[] bytes) {
         Block block = parse(bytes);
+        MalformedException.unless(!block.isSparse(), "a block lacks some of its writes");
         MalformedException.unless(!block.hasTooManyClocks(), "a block has more clocks than its bytes can name");
         return block;
     }
 
     static Block encode(DecodedBlock decoded) {
+        return encode(decoded, decoded.highestStamp());
+    }
+
+    static Block encode(DecodedBlock decoded, long highestStamp) {
         long rawBytes = decoded.rawBytes();
         MalformedException.unless(rawBytes <= MAX_BYTES, "a write is too large for a block");
-        BlockHeader header =
-                new BlockHeader((int) rawBytes, decoded.highestStamp(), decoded.tags.ranges, decoded.lastUserChanges());
+        BlockHeader header = new BlockHeader(
+                (int) rawBytes,
+                highestStamp,
+                decoded.tags.ranges,
+                decoded.lastUserChanges(),
+                decoded.tags.isSparse,
+                decoded.size());
         ByteWriter out = new ByteWriter(256 + 20 * decoded.size());
         try (BitPacker packer = new BitPacker(out)) {
             header.writeTo(packer);
@@ -103,8 +116,18 @@ public final class Block {
         return bytes;
     }
 
+    /** How many writes it accounts for, and so how many positions it takes in a log. Its rows take the first of them. */
     public int writeCount() {
         return writeCount;
+    }
+
+    /** How many of those writes it has. */
+    public int rowCount() {
+        return header.rows();
+    }
+
+    public boolean isSparse() {
+        return header.isSparse();
     }
 
     /** About how much memory {@link #decoded} takes, with names counted once for every write that has them. */
@@ -116,6 +139,7 @@ public final class Block {
         return header.ranges();
     }
 
+    /** Of all the writes that it accounts for. In a sparse block it may be higher than any of theirs. */
     public long highestStamp() {
         return header.highestStamp();
     }
@@ -160,7 +184,7 @@ public final class Block {
         MalformedException.unless(
                 ranges().openings().stream().allMatch(clock -> clock.parents().size() <= MOST_PARENTS),
                 "a clock has too many parents");
-        if (!ranges().openings().isEmpty()) {
+        if (!ranges().openings().isEmpty() && !isSparse()) {
             decoded().tags.requireParentsFirst();
         }
     }
@@ -171,7 +195,10 @@ public final class Block {
      * @throws MalformedException if a stamp is one that they could not have led up to
      */
     public void requireReachableStamps(LongSupplier writesBefore) {
-        if (Stamps.isReserved(highestStamp())) {
+        if (Stamps.isReserved(highestStamp()) && isSparse()) {
+            MalformedException.unless(
+                    Stamps.isReachable(highestStamp(), writesBefore.getAsLong() + writeCount), "illegal stamp");
+        } else if (Stamps.isReserved(highestStamp())) {
             // Row by row, so that it passes again however it is cut and joined on its way.
             long writes = writesBefore.getAsLong();
             DecodedBlock decoded = decoded();
@@ -194,7 +221,7 @@ public final class Block {
 
     /** As {@link #decoded}, as objects. */
     public List<Write> writes() {
-        return IntStream.range(0, writeCount).mapToObj(decoded()::write).toList();
+        return IntStream.range(0, rowCount()).mapToObj(decoded()::write).toList();
     }
 
     @Override
@@ -212,11 +239,23 @@ public final class Block {
         return "block of " + writeCount + " writes in " + bytes.length + " bytes";
     }
 
+    BlockHeader header() {
+        return header;
+    }
+
+    int bodyOffset() {
+        return bodyOffset;
+    }
+
     private DecodedBlock decode() {
         try (BitUnpacker unpacker = new BitUnpacker(bytes, bodyOffset, bytes.length - Integer.BYTES)) {
             DecodedBlock decoded = BlockBody.read(header, unpacker);
             MalformedException.unless(decoded.rawBytes() == rawBytes(), "size does not match the header");
-            MalformedException.unless(decoded.highestStamp() == highestStamp(), "stamps do not match the header");
+            MalformedException.unless(
+                    isSparse()
+                            ? decoded.highestStamp() <= highestStamp() && Stamps.isLegal(highestStamp())
+                            : decoded.highestStamp() == highestStamp(),
+                    "stamps do not match the header");
             MalformedException.unless(
                     decoded.lastUserChanges().equals(lastUserChanges()), "changes to users do not match the header");
             if (lastReplaced == null) {

@@ -44,13 +44,15 @@ final class BlockBody {
 
     /** Returns only legal writes. What it allocates is bounded, whatever the body claims. */
     static DecodedBlock read(BlockHeader header, BitUnpacker unpacker) {
-        // A character of a name counts once in rawBytes, and may take three bytes.
-        int maxLiteralBytes = (int) Math.min(3L * header.rawBytes(), Block.MAX_BYTES);
+        // A character of a name counts once in rawBytes, and may take three bytes. With no rows there is still a count.
+        int maxLiteralBytes = (int) Math.min(1 + 3L * header.rawBytes(), Block.MAX_BYTES);
         TextReader reader = new TextReader(unpacker, maxLiteralBytes, header.rawBytes(), new TextBuffer());
         FieldNameLists names = new FieldNameLists(reader.literalText, reader.literals);
-        BlockLayout layout = readLayout(names, (int) header.ranges().writeCount(), unpacker);
+        BlockLayout layout = readLayout(names, header.rows(), unpacker);
         MalformedException.unless(layout.rawBytes() <= header.rawBytes(), "more fields than the block declares");
-        RowTags tags = RowTags.readFrom(unpacker, header.ranges());
+        RowTags tags = header.isSparse()
+                ? SparseTags.read(unpacker, header.ranges(), header.rows())
+                : RowTags.readFrom(unpacker, header.ranges());
         long[] stamps = StampColumns.read(tags, unpacker);
         int maxReplaced = header.rawBytes() / ReplacedLists.ENTRY_BYTES;
         ReplacedLists replacements = new ReplacedColumns(tags, layout).read(unpacker, names, maxReplaced);
@@ -74,7 +76,11 @@ final class BlockBody {
         FieldNameLists.Writer names = new FieldNameLists.Writer(literals.varLong(layout.shapes.size()));
         layout.shapes.forEach(shape -> shape.writeTo(names));
         packer.numbers(layout.shapeOfRow);
-        decoded.tags.writeTo(packer);
+        if (decoded.tags.isSparse) {
+            SparseTags.write(decoded.tags, packer);
+        } else {
+            decoded.tags.writeTo(packer);
+        }
         StampColumns.write(decoded.stamps, decoded.tags, packer);
         new ReplacedColumns(decoded.tags, layout).write(decoded.replacements, packer, names);
         TextWriter writer = new TextWriter(decoded.text(), originsOf(decoded.tags, decoded.stamps), packer, literals);

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
@@ -37,7 +38,14 @@ final class BlockBuilder {
 
     private static final byte[] TOMBSTONE = {};
 
-    private final RowTags.Builder tags;
+    /** Takes the rows' tags, in order. */
+    interface Tags {
+        void add(long clock, long tick);
+
+        RowTags build(LongFunction<Clock> openingOf);
+    }
+
+    private final Tags tags;
     private final long[] stamps;
     private final int[] shapeIndexes;
     private final int[] firstReplaced;
@@ -60,8 +68,11 @@ final class BlockBuilder {
 
     /** @param writesLeft the most that it will take */
     BlockBuilder(long writesLeft) {
-        int capacity = (int) Math.min(writesLeft, Block.MAX_WRITES);
-        tags = new RowTags.Builder(capacity);
+        this((int) Math.min(writesLeft, Block.MAX_WRITES), RowTags.Builder::new);
+    }
+
+    BlockBuilder(int capacity, IntFunction<Tags> tagsOfCapacity) {
+        tags = tagsOfCapacity.apply(capacity);
         stamps = new long[capacity];
         shapeIndexes = new int[capacity];
         firstReplaced = new int[capacity + 1];

@@ -8,7 +8,9 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
+import tideline.base.Invariant;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
@@ -71,13 +73,35 @@ public final class Blocks {
     /**
      * Makes a few large blocks from many small consecutive ones, which were encoded here or have been verified. Some text
      * packs far better apart. Such blocks come back as they are, so the result is never much larger than they were.
+     * A sparse block is never joined to another.
      */
     public static List<Block> join(List<Block> blocks) {
-        return repack(blocks, writeCount(blocks), _ -> 0);
+        return aroundSparse(blocks, List::of, dense -> repack(dense, writeCount(dense), _ -> 0));
     }
 
     /** As {@link #join}, leaving out the writes that are held. */
     public static List<Block> without(List<Block> blocks, CausalContext held) {
+        return aroundSparse(
+                blocks, sparse -> Excerpt.cut(sparse, sparse.ranges().after(held)), dense -> missing(dense, held));
+    }
+
+    /** Treats each sparse block by itself, and each run of the others together. */
+    private static List<Block> aroundSparse(
+            List<Block> blocks, Function<Block, List<Block>> ofSparse, UnaryOperator<List<Block>> ofRun) {
+        List<Block> results = new ArrayList<>();
+        int runStart = 0;
+        for (int i = 0; i < blocks.size(); i++) {
+            if (blocks.get(i).isSparse()) {
+                results.addAll(ofRun.apply(blocks.subList(runStart, i)));
+                results.addAll(ofSparse.apply(blocks.get(i)));
+                runStart = i + 1;
+            }
+        }
+        results.addAll(ofRun.apply(blocks.subList(runStart, blocks.size())));
+        return results;
+    }
+
+    private static List<Block> missing(List<Block> blocks, CausalContext held) {
         List<Block> needed = new ArrayList<>();
         long missing = 0;
         for (Block block : blocks) {
@@ -92,6 +116,9 @@ public final class Blocks {
 
     /** The same writes, with other definitions of the clocks that they open. */
     public static List<Block> withOpenings(Block block, List<Clock> openings) {
+        if (block.isSparse()) {
+            return Excerpt.cut(block, block.ranges().withOpenings(openings));
+        }
         Map<Long, Clock> byId = new HashMap<>();
         openings.forEach(opening -> byId.put(opening.id(), opening));
         DecodedBlock decoded = block.decoded();
@@ -108,6 +135,7 @@ public final class Blocks {
 
     /** The same writes, cut wherever the clock changes. */
     public static List<Block> splitByClock(Block block) {
+        requireDense(block);
         if (block.ranges().size() == 1) {
             return List.of(block);
         }
@@ -133,8 +161,11 @@ public final class Blocks {
         boolean test(long clock, long tick);
     }
 
-    /** The writes that come before the first to pass a test. */
+    /** The writes that come before the first to pass a test. None of a sparse block's, since their order is unknown. */
     public static List<Block> before(Block block, TagTest isEnd) {
+        if (block.isSparse()) {
+            return List.of();
+        }
         DecodedBlock decoded = block.decoded();
         int rows = 0;
         while (rows < decoded.size() && !isEnd.test(decoded.clock(rows), decoded.tick(rows))) {
@@ -145,6 +176,7 @@ public final class Blocks {
 
     /** So many of a block's writes, from the first that is not held. It must have that many. */
     public static List<Block> firstMissing(Block block, CausalContext held, long writes) {
+        requireDense(block);
         return repack(List.of(block), writes, held::tickOf);
     }
 
@@ -184,6 +216,10 @@ public final class Blocks {
             pack(builder.build(openingOf), packed);
         }
         return sizeBytes(packed) > mostBytes ? List.copyOf(blocks) : packed;
+    }
+
+    private static void requireDense(Block block) {
+        Invariant.require(!block.isSparse(), "a sparse block cannot be cut by its rows");
     }
 
     /** A held tick that rose between two writes of one clock would leave a hole, and a block cannot have one. */

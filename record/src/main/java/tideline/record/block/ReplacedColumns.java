@@ -29,11 +29,13 @@ final class ReplacedColumns {
 
     private record Scope(List<String> fields, boolean presence) {}
 
+    private final RowTags tags;
     private final TickRanges ranges;
     private final int[] spanOfRow;
     private final BlockLayout layout;
 
     ReplacedColumns(RowTags tags, BlockLayout layout) {
+        this.tags = tags;
         this.ranges = tags.ranges;
         this.spanOfRow = tags.spanOfRow;
         this.layout = layout;
@@ -126,7 +128,7 @@ final class ReplacedColumns {
         long[] ticks = new long[clocks.length];
         long[] latestTicks = ticksBefore();
         for (int row = 0, i = 0; i < clocks.length; row++) {
-            latestTicks[spanOfRow[row]]++;
+            latestTicks[spanOfRow[row]] = tags.tick(row);
             for (; i < replacements.firsts()[row + 1]; i++) {
                 Tag tag = replacements.entries()[i].tag();
                 int clock = placeOf(tag.clock(), clockNumbers, outsiders);
@@ -150,7 +152,7 @@ final class ReplacedColumns {
         long[] latestTicks = ticksBefore();
         for (int row = 0, i = 0; i < entries.length; i++) {
             for (; firsts[row] <= i; row++) {
-                latestTicks[spanOfRow[row]]++;
+                latestTicks[spanOfRow[row]] = tags.tick(row);
             }
             int clock = clocks.below(ranges.size() + outsiders.length);
             Tag tag = clock < ranges.size()

@@ -19,17 +19,30 @@ import tideline.record.column.NumberReader;
 import tideline.record.column.NumberSeries;
 import tideline.record.column.RowOrigins;
 
-/** The tag of every row. Ticks need no storing: a clock's rows count up from the first tick of its span. */
+/**
+ * The tag of every row. Ticks need no storing, since a clock's rows count up from the first tick of its span. For a block in
+ * which they do not, see {@link SparseTags}.
+ */
 final class RowTags {
     final TickRanges ranges;
     final int[] spanOfRow;
-    private final int[] placeInSpan;
+    final int[] placeInSpan;
+    final boolean isSparse;
+
+    /** For a sparse block. */
+    RowTags(TickRanges ranges, int[] spanOfRow, int[] placeInSpan) {
+        this.ranges = ranges;
+        this.spanOfRow = spanOfRow;
+        this.placeInSpan = placeInSpan;
+        this.isSparse = true;
+    }
 
     /** There must be as many rows as ticks in the spans, so that if no span overflows then each is exactly filled. */
     private RowTags(TickRanges ranges, int[] spanOfRow) {
         this.ranges = ranges;
         this.spanOfRow = spanOfRow;
         this.placeInSpan = new int[spanOfRow.length];
+        this.isSparse = false;
         int[] seen = new int[ranges.size()];
         for (int row = 0; row < spanOfRow.length; row++) {
             placeInSpan[row] = seen[spanOfRow[row]]++;
@@ -102,12 +115,12 @@ final class RowTags {
         return FrequencyRanking.of(lengths);
     }
 
-    private static long length(TickRanges ranges, int span) {
+    static long length(TickRanges ranges, int span) {
         return ranges.lastTick(span) - ranges.firstTick(span) + 1;
     }
 
     /** Numbers clocks as they appear, and puts them in order at the end. */
-    static final class Builder {
+    static final class Builder implements BlockBuilder.Tags {
         private final LongTable numbers;
         private final LongArrayList clocks = new LongArrayList(4, LongArrayList.DEFAULT_NULL_VALUE);
         private final LongArrayList firstTicks = new LongArrayList(4, LongArrayList.DEFAULT_NULL_VALUE);
@@ -121,7 +134,8 @@ final class RowTags {
             placeOfRow = new int[capacity];
         }
 
-        void add(long clock, long tick) {
+        @Override
+        public void add(long clock, long tick) {
             int place = (int) numbers.get(clock) - 1;
             if (place < 0) {
                 place = clocks.size();
@@ -133,7 +147,8 @@ final class RowTags {
             placeOfRow[size++] = place;
         }
 
-        RowTags build(LongFunction<Clock> openingOf) {
+        @Override
+        public RowTags build(LongFunction<Clock> openingOf) {
             long[] sorted = clocks.toLongArray();
             Arrays.sort(sorted);
             long[] firsts = new long[sorted.length];

@@ -119,7 +119,14 @@ class HostileBlockTest {
         assertEquals(List.of(new Tag(1, 2)), honest.lastUserChanges().heads());
 
         try (BitPacker packer = new BitPacker(new ByteWriter())) {
-            new BlockHeader(honest.rawBytes(), honest.highestStamp(), honest.ranges(), ClockMap.EMPTY).writeTo(packer);
+            new BlockHeader(
+                            honest.rawBytes(),
+                            honest.highestStamp(),
+                            honest.ranges(),
+                            ClockMap.EMPTY,
+                            false,
+                            honest.rowCount())
+                    .writeTo(packer);
             BlockBody.write(honest.decoded(), packer);
             Block forged = Block.parse(withChecksum(packer.out.toBytes()));
             assertTrue(assertThrows(MalformedException.class, forged::verify)
@@ -130,7 +137,7 @@ class HostileBlockTest {
 
     private static void assertRefusedWithin(long allocatedBytes, int rawBytes, Consumer<BitPacker> writeBody) {
         try (BitPacker packer = new BitPacker(new ByteWriter())) {
-            new BlockHeader(rawBytes, 0, FULL_BLOCK, ClockMap.EMPTY).writeTo(packer);
+            new BlockHeader(rawBytes, 0, FULL_BLOCK, ClockMap.EMPTY, false, Block.MAX_WRITES).writeTo(packer);
             writeBody.accept(packer);
             Block bomb = Block.parse(withChecksum(packer.out.toBytes()));
             assertThrows(MalformedException.class, bomb::verify);

@@ -1,0 +1,121 @@
+package tideline.record.block;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.MalformedException;
+import tideline.clock.TickRanges;
+
+/**
+ * The rows of one block that lie within a scope, copied out so that the decoded block can be let go. The excerpts of
+ * consecutive blocks are {@linkplain #pack packed} together as a sparse block. Immutable.
+ */
+public final class Excerpt {
+    private final DecodedBlock rows;
+    private final long highestStamp;
+
+    private Excerpt(DecodedBlock rows, long highestStamp) {
+        this.rows = rows;
+        this.highestStamp = highestStamp;
+    }
+
+    /**
+     * Null if the rows are more than a block that is made here would hold. The source is then of use only as it is.
+     *
+     * @param chosen those of the source's rows that are within the scope, in order
+     * @param ranges the source's, or what is left of them {@linkplain TickRanges#after after} some that are held. Not empty.
+     * @param highestStamp the source's
+     */
+    public static @Nullable Excerpt of(DecodedBlock source, int[] chosen, TickRanges ranges, long highestStamp) {
+        int[] wanted = ranges.equals(source.tags.ranges) ? chosen : within(ranges, source, chosen);
+        var builder = new BlockBuilder(wanted.length, capacity -> new SparseTags(ranges, capacity));
+        for (int row : wanted) {
+            if (!builder.offer(source, row)) {
+                return null;
+            }
+        }
+        return new Excerpt(build(builder), highestStamp);
+    }
+
+    /** Packs the excerpts of consecutive blocks into as few sparse blocks as hold them. */
+    public static List<Block> pack(List<Excerpt> excerpts) {
+        List<Block> blocks = new ArrayList<>();
+        for (List<Excerpt> left = excerpts; !left.isEmpty(); ) {
+            left = left.subList(packFirst(left, blocks), left.size());
+        }
+        return blocks;
+    }
+
+    /** A sparse block with other ranges, which end where its own do. None if they are empty. */
+    static List<Block> cut(Block sparse, TickRanges ranges) {
+        if (ranges.size() == 0 || ranges.equals(sparse.ranges())) {
+            return ranges.size() == 0 ? List.of() : List.of(sparse);
+        }
+        int[] all = IntStream.range(0, sparse.rowCount()).toArray();
+        Excerpt rest = of(sparse.decoded(), all, ranges, sparse.highestStamp());
+        MalformedException.unless(rest != null, "a sparse block is too large to cut");
+        return pack(List.of(Objects.requireNonNull(rest)));
+    }
+
+    public int rowCount() {
+        return rows.size();
+    }
+
+    /** As {@link Block#rawBytes}. */
+    public long rawBytes() {
+        return rows.rawBytes();
+    }
+
+    public TickRanges ranges() {
+        return rows.tags.ranges;
+    }
+
+    /** Adds one block, of as many of the first excerpts as fit it. Returns how many that is, which is at least one. */
+    private static int packFirst(List<Excerpt> excerpts, List<Block> into) {
+        TickRanges ranges = excerpts.getFirst().ranges();
+        int rowCount = excerpts.getFirst().rowCount();
+        for (int i = 1; i < excerpts.size(); i++) {
+            ranges = ranges.followedBy(excerpts.get(i).ranges());
+            rowCount += excerpts.get(i).rowCount();
+            if (ranges == null
+                    || rowCount > Block.MAX_WRITES
+                    || ranges.size() > Block.MAX_WRITES
+                    || ranges.writeCount() > BlockHeader.MOST_SPARSE_TICKS) {
+                return packFirst(excerpts.subList(0, i), into);
+            }
+        }
+        TickRanges joined = ranges;
+        var builder = new BlockBuilder(rowCount, capacity -> new SparseTags(joined, capacity));
+        long highestStamp = 0;
+        for (int i = 0; i < excerpts.size(); i++) {
+            Excerpt excerpt = excerpts.get(i);
+            for (int row = 0; row < excerpt.rowCount(); row++) {
+                // The first has fitted a builder before.
+                if (!builder.offer(excerpt.rows, row)) {
+                    return packFirst(excerpts.subList(0, i), into);
+                }
+            }
+            highestStamp = Math.max(highestStamp, excerpt.highestStamp);
+        }
+        into.add(Block.encode(build(builder), highestStamp));
+        return excerpts.size();
+    }
+
+    private static int[] within(TickRanges ranges, DecodedBlock source, int[] rows) {
+        return Arrays.stream(rows)
+                .filter(row -> {
+                    int span = ranges.indexOf(source.clock(row));
+                    return span >= 0 && source.tick(row) >= ranges.firstTick(span);
+                })
+                .toArray();
+    }
+
+    private static DecodedBlock build(BlockBuilder builder) {
+        return builder.build(_ -> {
+            throw new IllegalStateException("the ranges have the openings");
+        });
+    }
+}
