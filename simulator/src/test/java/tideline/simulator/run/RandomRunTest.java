@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.world.Fleet;
 
 /** A developer's run takes a few fixed seeds. With {@code CI} set, it takes many more, and some that are new each time. */
+@Isolated("it runs seeds on every core")
 class RandomRunTest {
     @Test
     void everyPromiseHoldsUnderRandomFaultsAndInCiEveryMilestoneIsReached() {
