@@ -2,7 +2,7 @@
 
 Status: mended
 
-Scripts: none. `ParcelsTest`, `AbsentFellowTest` and `DestroyedDepotIT` hold it.
+Scripts: none. `ParcelsTest`, `AbsentPeerDepotTest` and `DestroyedDepotIT` hold it.
 
 A train's only copies now come [as parcels](../parcel-exchange.md), which a depot saves at once, whatever snapshot it is taking. The rest of this page describes the mends of release 0.3.0, which that replaced.
 
@@ -46,7 +46,7 @@ Such a train is invited elsewhere, and nothing is lost unless it is. Each of the
 
 ## Test
 
-`AbsentFellowTest.aTrainsOnlyCopies…` and `evenIfNoLink…`, and `CompactionTest.aTrainThatMovesBetweenPartitionedDepots…`, failed on the code before the mend. `depot-refuses-a-trains-only-copies` passes in its modes `lost`, `typo` and `compacted`.
+`AbsentPeerDepotTest.aTrainsOnlyCopies…` and `evenIfNoLink…`, and `CompactionTest.aTrainThatMovesBetweenPartitionedDepots…`, failed on the code before the mend. `depot-refuses-a-trains-only-copies` passes in its modes `lost`, `typo` and `compacted`.
 `evenWhileALinkedFellowSendsALongBacklog` and `aTrainThatIsAheadOfADepotWithALongBacklog…` failed on all their seeds before the second mend, and `only-copies-wait-behind-a-slow-fellow` passes.
 `orASnapshotWhichThenGoesOnFromWhereItWas`, `thatSnapshotEndsThoughTheTrainKeepsLeaving…` and `andOutlivesARestartInTheTrainsTurn` fail without the turn. So does `orALongSnapshotOverAFastLink…`. The script of the helper who attacked the second mend passes in its first form, which is now its mode `slow`. In a variant with real processes the copies were taken after 26 s, the fellow's snapshot went on, and all converged.
 `orAsMuchOverAFasterOne` and `butOverASlowerOneItIsTriedOnlyOnceAndBriefly` failed before the trial, and the script's mode for a fast link passed after it.
@@ -55,7 +55,7 @@ Such a train is invited elsewhere, and nothing is lost unless it is. Each of the
 ## Attack
 
 Rule 7 does not hold at a depot that is taking a fellow's backlog over a thin link: it refuses a train's only copies, and its later writes, until that backlog is over. That took 457 s in the simulator, and real processes had taken nothing after 45 s. That has since been mended.
-A train whose links each lasted under 5 s was never taken (`only-copies-need-a-link-of-five-seconds`). That wait too is now counted over all its links (`AbsentFellowTest.orEvenFiveSeconds`, which failed before).
+A train whose links each lasted under 5 s was never taken (`only-copies-need-a-link-of-five-seconds`). That wait too is now counted over all its links (`AbsentPeerDepotTest.orEvenFiveSeconds`, which failed before).
 
 A later attack: With the train and the slow fellow on 0b2edc2, the only copies were taken after 27 s, and all converged. With stays of 4 s they were never taken, since the lead of 5 s began again on each link; that was mended and rechecked. With stays of 8 s they were taken after 27 s in one run, and not within 62 s in another, at a load of 185 and before that mend.
 

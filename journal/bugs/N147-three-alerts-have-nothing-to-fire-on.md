@@ -24,7 +24,7 @@ A start that repairs something or sets it aside saves the time in `damage-found`
 
 ## Test
 
-`MendedDamageTest` covers the two new series. `deploy/alerts.test.yml` has a case for each alert, and all three fail with the earlier rules. It needs `promtool`, which CI does not run. These replace the script, whose first two cases pass. Its third still failed, because it wanted a series above zero, and the rule needs only that the series exists.
+`RepairedDamageTest` covers the two new series. `deploy/alerts.test.yml` has a case for each alert, and all three fail with the earlier rules. It needs `promtool`, which CI does not run. These replace the script, whose first two cases pass. Its third still failed, because it wanted a series above zero, and the rule needs only that the series exists.
 
 ## Cost
 

@@ -31,7 +31,7 @@ A key is gone only if both of its copies are, as after a power cut that is follo
 
 ## Test
 
-`ReceiptFileTest.aReadErrorThatPassesCostsNoReceipt`, `norDoesOneBesideAFailedWrite…`, `aSectorThatStaysBad…`, `norDoesAFlippedBit`, `norDoesDamageToTheFilesOfABuild…`, `aReceiptThatOnlyTheMirrorHas…` and `KeptReceiptsTest`. The finder's script passes.
+`IdempotencyRecordFileTest.aReadErrorThatPassesCostsNoReceipt`, `norDoesOneBesideAFailedWrite…`, `aSectorThatStaysBad…`, `norDoesAFlippedBit`, `norDoesDamageToTheFilesOfABuild…`, `aReceiptThatOnlyTheMirrorHas…` and `KeptIdempotencyRecordsTest`. The finder's script passes.
 
 ## Cost
 

@@ -48,7 +48,7 @@ Two runs of `strict-history` with new disks, made after the mend of N612, each s
 
 ## Test
 
-`KeyedRetriesTest.afterARestoreWithNoPeerInReach` and `onAnEmptyDisk`, and `SharedReceiptsTest`. The finder's script passes, and its `--early` shows what is left. So do the four cases of `EarlyRetryTest`, which are expected to fail. `SharedReceiptsTest.aDepotGetsThemBackWhile…` and `keyedWritesWaitForAKeeper…` failed without the last mends. `ReceiptWaitTest` covers the slow start, which was not reproduced on real processes.
+`KeyedRetriesTest.afterARestoreWithNoPeerInReach` and `onAnEmptyDisk`, and `SharedIdempotencyRecordsTest`. The finder's script passes, and its `--early` shows what is left. So do the four cases of `EarlyRetryTest`, which are expected to fail. `SharedIdempotencyRecordsTest.aDepotGetsThemBackWhile…` and `keyedWritesWaitForAKeeper…` failed without the last mends. `ReceiptWaitTest` covers the slow start, which was not reproduced on real processes.
 
 ## Cost
 

@@ -27,7 +27,7 @@ A relayed question ends with its answer. We considered keeping it for depots tha
 
 ## Test
 
-In `SharedReceiptsTest`, `evenIfTheirKeeperIsThreeDepotsAway`, `aDepotFromOneThatItNoLongerLinksWith`, `aRingOfDepots…`, `evenIfTheirKeeperHasHadAPowerCut`, `evenIfTheWriterIsRefilledByAnEarlierRelease` and `evenIfTheWriterRestartsAfterARefill…` each fail without the mend. The finder's script passes in all four cases on real processes. Its row of depots also passes with the keeper or the train on 7becd0a9.
+In `SharedIdempotencyRecordsTest`, `evenIfTheirKeeperIsThreeDepotsAway`, `aDepotFromOneThatItNoLongerLinksWith`, `aRingOfDepots…`, `evenIfTheirKeeperHasHadAPowerCut`, `evenIfTheWriterIsRefilledByAnEarlierRelease` and `evenIfTheWriterRestartsAfterARefill…` each fail without the mend. The finder's script passes in all four cases on real processes. Its row of depots also passes with the keeper or the train on 7becd0a9.
 
 ## Cost
 

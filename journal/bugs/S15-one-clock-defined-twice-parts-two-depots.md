@@ -52,7 +52,7 @@ A fingerprint has 64 bits too, and `Ancestors` names at most 20,000 writes, so a
 
 Of five fleets with random definitions, one stalled: a depot went on from a snapshot that the thief had left half sent. A transfer that a caller has added to is now thrown away at a revocation (across a restart too, since [S24](S24-thiefs-leavings-outlast-its-revocation.md)),
 and a depot has each piece define its own clocks. A late `Ancestry` also ended honest links, and no longer does.
-`AbsentFellowTest.whatARevokedTrainHadSent…`, `aDepotHasEachPiece…` and `DefinedTwiceTest.aLinkOutlivesALacking…` each failed with its own mend taken out. The first two check what the depot does, and do not stage the stall itself.
+`AbsentPeerDepotTest.whatARevokedTrainHadSent…`, `aDepotHasEachPiece…` and `DefinedTwiceTest.aLinkOutlivesALacking…` each failed with its own mend taken out. The first two check what the depot does, and do not stage the stall itself.
 
 A later attack: Twelve random cases gave up to eight clocks other writers and parents at each of two depots, some with planted clocks and cut logs, and then a restart and a wiped train. One left a depot stuck for good on the thief's unfinished snapshot, and showed honest depots dropping their link for a late `Ancestry`; that case passes since its mend. The new `Lacking` also let one message hang a depot (see S20). Names in tags were not compared.
 

@@ -27,14 +27,14 @@ Three disk faults still lost receipts, and a copy was then saved again.
 
 - Receipts are appended, so a power cut that destroys the sector being written took earlier ones with it. An attacker found that by reading. The frames that reach into the last sector now also go to one of two tail files, which commits take in turns, as [the log's do](L4-destroyed-log-end-gives-false-404.md).
 - A failed write or fsync was answered by deleting the file, with all its receipts. The tester who records histories found that with real processes. The receipts are now copied to a new file instead.
-- One sector that the disk refused to read counted as the loss of the whole file. The attacker of those two mends found that. Such a file is now read sector by sector (`ReceiptFileTest.aSectorThatIsRefused…` failed without).
+- One sector that the disk refused to read counted as the loss of the whole file. The attacker of those two mends found that. Such a file is now read sector by sector (`IdempotencyRecordFileTest.aSectorThatIsRefused…` failed without).
 
 ## Test
 
 `ConditionalWritesTest.aRequestThatComesAgainWithItsKey…`, and "a request that is resent unseen" in `client-js`, which also restarts the replica between the two copies. `browser-saves-an-update-twice` passes.
-`ConditionalWritesTest.aKeyOutlivesARestart` and `aCopyThatIsRefused…` fail at 85565ec. `ReceiptsTest` cuts the power at every disk operation of such a write, also of a drafted one, and fills the disk between the receipt and the log.
+`ConditionalWritesTest.aKeyOutlivesARestart` and `aCopyThatIsRefused…` fail at 85565ec. `IdempotencyRecordsTest` cuts the power at every disk operation of such a write, also of a drafted one, and fills the disk between the receipt and the log.
 It fails if a receipt is not written, not synced, or not cut off, or if reading stops at a damaged one. `RecoveryFromDamageTest.aKeyOutlivesTheLog…` and `ConditionalWritesTest.aKeyOutlivesManyFullBatches` fail with their mends taken out.
-`ReceiptFileTest` runs 200 histories of power cuts that destroy sectors, kills, failed fsyncs and full disks. That case and `aWriteThatFailsCostsNoEarlierReceipt` failed before the first two of those mends. `torn-receipt-lets-a-write-be-saved-twice` now passes, and so does the tester's script for the failed fsync.
+`IdempotencyRecordFileTest` runs 200 histories of power cuts that destroy sectors, kills, failed fsyncs and full disks. That case and `aWriteThatFailsCostsNoEarlierReceipt` failed before the first two of those mends. `torn-receipt-lets-a-write-be-saved-twice` now passes, and so does the tester's script for the failed fsync.
 
 ## Attack
 

@@ -185,7 +185,7 @@ public final class TidelineCommand {
         return CommandLine.ExitCode.USAGE;
     }
 
-    /** What the user can mend gets one line. Anything else is a bug, and keeps its stack trace. */
+    /** What the user can repair gets one line. Anything else is a bug, and keeps its stack trace. */
     private static int failed(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
         String message = switch (failure) {
             case FileSystemException _ -> failure.toString();

@@ -25,46 +25,48 @@ public final class ByteRepair {
     }
 
     /** Reads the whole of a log that is not open, and returns how many frames it corrected. */
-    public static int mend(Disk disk) {
-        int mended = mend(disk, LineageFile.NAME, LineageFile.SALT, Long.MAX_VALUE);
+    public static int repair(Disk disk) {
+        int repaired = repair(disk, LineageFile.NAME, LineageFile.SALT, Long.MAX_VALUE);
         for (SegmentName name : SegmentName.among(disk.list())) {
-            mended += mend(disk, name.file(), name.number(), Long.MAX_VALUE);
+            repaired += repair(disk, name.file(), name.number(), Long.MAX_VALUE);
         }
-        return mended;
+        return repaired;
     }
 
     /** Stops at the first frame that it cannot correct, and at {@code limit}, beyond which appends may be going on. */
-    static int mend(Disk disk, String name, long salt, long limit) {
+    static int repair(Disk disk, String name, long salt, long limit) {
         try (Disk.File present = disk.openToRead(name);
                 Disk.File file = present == null ? null : disk.open(name)) {
-            return file == null ? 0 : new ByteRepair(file, salt, limit).mendFrames();
+            return file == null ? 0 : new ByteRepair(file, salt, limit).repairFrames();
         }
     }
 
-    private int mendFrames() {
-        int mended = 0;
-        for (long offset = firstUnreadable(0); mendFrameAt(offset); offset = firstUnreadable(offset)) {
+    private int repairFrames() {
+        int repaired = 0;
+        for (long offset = firstUnreadable(0); repairFrameAt(offset); offset = firstUnreadable(offset)) {
             file.sync();
-            mended++;
+            repaired++;
         }
-        return mended;
+        return repaired;
     }
 
     private long firstUnreadable(long from) {
         return new LogFrameReader(file, salt, from).skipTo(limit);
     }
 
-    private boolean mendFrameAt(long offset) {
+    private boolean repairFrameAt(long offset) {
         byte[] headerBytes = file.read(offset, LogFrame.HEADER_BYTES);
         if (offset >= limit || headerBytes.length < LogFrame.HEADER_BYTES) {
             return false;
         }
         LogFrame.Header header = LogFrame.parseHeader(headerBytes, 0, salt, offset);
-        return header == null ? mendHeader(headerBytes, offset) : mendPayload(header, offset + LogFrame.HEADER_BYTES);
+        return header == null
+                ? repairHeader(headerBytes, offset)
+                : repairPayload(header, offset + LogFrame.HEADER_BYTES);
     }
 
     /** A header is short enough to try everything. */
-    private boolean mendHeader(byte[] bytes, long offset) {
+    private boolean repairHeader(byte[] bytes, long offset) {
         for (int at = 0; at < bytes.length; at++) {
             for (int error = 1; error <= 0xff; error++) {
                 bytes[at] ^= (byte) error;
@@ -77,7 +79,7 @@ public final class ByteRepair {
         return false;
     }
 
-    private boolean mendPayload(LogFrame.Header header, long offset) {
+    private boolean repairPayload(LogFrame.Header header, long offset) {
         byte[] payload = file.read(offset, header.length());
         int error = (int) (header.payloadChecksum() ^ LogFrame.checksum(payload));
         for (int at = payload.length - 1; at >= 0 && error != 0; at--) {

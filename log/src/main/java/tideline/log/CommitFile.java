@@ -67,7 +67,7 @@ final class CommitFile implements AutoCloseable {
         LogFrameReader frames = new LogFrameReader(file, salt, offset);
         long end = offset;
         List<byte[]> data = new ArrayList<>();
-        while (frames.next() instanceof LogFrame frame && frame.kind() != LogFrame.Kind.RECEIPT) {
+        while (frames.next() instanceof LogFrame frame && frame.kind() != LogFrame.Kind.SYNC_MARKER) {
             if (frame.kind() == LogFrame.Kind.COMMIT) {
                 replay.commit(end, data, frame.payload());
                 data = new ArrayList<>();
@@ -99,9 +99,9 @@ final class CommitFile implements AutoCloseable {
         requireWhole.run();
         paddedEnd = end;
         copy.follow(name, file, end);
-        boolean hasReceipt = new LogFrameReader(file, salt, end).next() instanceof LogFrame next
-                && next.kind() == LogFrame.Kind.RECEIPT;
-        unsettledFrom = hasReceipt ? end : lastCommit[0];
+        boolean hasSyncMarker = new LogFrameReader(file, salt, end).next() instanceof LogFrame next
+                && next.kind() == LogFrame.Kind.SYNC_MARKER;
+        unsettledFrom = hasSyncMarker ? end : lastCommit[0];
         try {
             settle();
         } catch (DiskFullException _) {
@@ -160,7 +160,7 @@ final class CommitFile implements AutoCloseable {
         }
         paddedEnd = Math.max(paddedEnd, end + out.buffer().length);
         end += size;
-        writeReceipt();
+        writeSyncMarker();
     }
 
     /** Gives back the padding. */
@@ -212,13 +212,13 @@ final class CommitFile implements AutoCloseable {
         file.truncate(end);
         file.sync();
         paddedEnd = end;
-        writeReceipt();
+        writeSyncMarker();
     }
 
     /** Without it, a flipped bit in the last commit would look like a torn tail, and lose a confirmed write unseen. */
-    private void writeReceipt() {
+    private void writeSyncMarker() {
         ByteWriter out = new ByteWriter(LogFrame.HEADER_BYTES);
-        new LogFrame(LogFrame.Kind.RECEIPT, end, NOTHING).writeTo(out, salt, end);
+        new LogFrame(LogFrame.Kind.SYNC_MARKER, end, NOTHING).writeTo(out, salt, end);
         try {
             file.write(end, out.buffer());
         } catch (DiskFullException _) {

@@ -80,7 +80,7 @@ record CopiedBytes(String original, long offset, byte[] bytes) {
         for (var frames = new LogFrameReader(file, salt, 0); frames.search() instanceof LogFrame frame; ) {
             long from = Math.max(offset, frames.offset() - frame.payload().length - LogFrame.HEADER_BYTES);
             int length = (int) (Math.min(end(), frames.offset()) - from);
-            if (length > 0 && frame.kind() != LogFrame.Kind.RECEIPT) {
+            if (length > 0 && frame.kind() != LogFrame.Kind.SYNC_MARKER) {
                 int at = (int) (from - offset);
                 if (!Arrays.equals(file.read(from, length), 0, length, bytes, at, at + length)) {
                     return true;

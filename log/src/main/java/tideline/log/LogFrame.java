@@ -32,7 +32,7 @@ public record LogFrame(Kind kind, long syncedThrough, byte[] payload) {
         /** The commit mark. The data frames before it count only if it is there. */
         COMMIT,
         /** Says that the last commit was synced. The next commit overwrites it. */
-        RECEIPT;
+        SYNC_MARKER;
 
         /** Never 0, so that a run of zeros holds no frames. */
         int code() {

@@ -14,9 +14,10 @@ import tideline.record.block.Block;
  * @param gapsAt how many of them come before each gap that has a block after it
  * @param gapsEnd the offset at which the last gap that had a committed frame in it ends, or 0
  * @param wasRefused whether the disk refused some of it, so that another reading may find more
- * @param hasReceipt whether it is known to end where these blocks do
+ * @param hasSyncMarker whether it is known to end where these blocks do
  */
-record ReadableBlocks(List<Block> blocks, List<Integer> gapsAt, long gapsEnd, boolean wasRefused, boolean hasReceipt) {
+record ReadableBlocks(
+        List<Block> blocks, List<Integer> gapsAt, long gapsEnd, boolean wasRefused, boolean hasSyncMarker) {
 
     private record Found(long end, Block block) {}
 
@@ -47,7 +48,7 @@ record ReadableBlocks(List<Block> blocks, List<Integer> gapsAt, long gapsEnd, bo
         // The head is never torn.
         long committedEnd = Math.max(1, committedBytes);
 
-        boolean hasReceipt = false;
+        boolean hasSyncMarker = false;
         while (true) {
             long offset = frames.offset();
             LogFrame frame = frames.next();
@@ -66,7 +67,7 @@ record ReadableBlocks(List<Block> blocks, List<Integer> gapsAt, long gapsEnd, bo
             if (frame.kind() == LogFrame.Kind.DATA) {
                 found.add(new Found(frames.offset(), Block.parse(frame.payload())));
             }
-            hasReceipt = frame.kind() == LogFrame.Kind.RECEIPT;
+            hasSyncMarker = frame.kind() == LogFrame.Kind.SYNC_MARKER;
             // A mark with a gap in its commit may be the surviving piece of a torn tail, which was never confirmed.
             boolean wholeCommit = frame.kind() == LogFrame.Kind.COMMIT
                     && (gaps.isEmpty() || gaps.getLast().start() < frame.syncedThrough());
@@ -81,6 +82,6 @@ record ReadableBlocks(List<Block> blocks, List<Integer> gapsAt, long gapsEnd, bo
                 .max()
                 .orElse(0);
         gapsAt.removeIf(count -> count >= blocks.size());
-        return new ReadableBlocks(blocks, gapsAt, gapsEnd, file.wasRefused(), hasReceipt);
+        return new ReadableBlocks(blocks, gapsAt, gapsEnd, file.wasRefused(), hasSyncMarker);
     }
 }

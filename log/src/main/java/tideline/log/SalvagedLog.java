@@ -416,7 +416,7 @@ public final class SalvagedLog {
             ReadableBlocks remains = remainsAt(i);
             long accountedBytes = spans.bytesOf(segments.get(i).number());
             remains.blocks().forEach(block -> tags.addAll(block.ranges().lastTags()));
-            mayHideMore |= remains.wasRefused() && !remains.hasReceipt() && accountedBytes < Long.MAX_VALUE;
+            mayHideMore |= remains.wasRefused() && !remains.hasSyncMarker() && accountedBytes < Long.MAX_VALUE;
             isWhole &= remains.gapsEnd() <= accountedBytes && !(mayHideMore && accountedBytes == 0);
             checkpoint = checkpointAt(i);
         }

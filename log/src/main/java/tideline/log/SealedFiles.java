@@ -76,7 +76,7 @@ final class SealedFiles {
     boolean repair(Segment segment) {
         try {
             synchronized (this) {
-                ByteRepair.mend(disk, segment.name().file(), segment.number(), segment.sizeBytes());
+                ByteRepair.repair(disk, segment.name().file(), segment.number(), segment.sizeBytes());
             }
             return Blocks.writeCount(blocksOf(segment)) >= segment.end() - segment.start();
         } catch (MalformedException | UncheckedIOException | DiskFullException _) {

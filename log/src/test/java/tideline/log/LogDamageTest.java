@@ -46,7 +46,8 @@ class LogDamageTest {
                 noticed += isNoticed(flipped, file + " at " + offset) ? 1 : 0;
             }
         }
-        // The rest fall in receipts, or in the mark of a sealed segment's last commit, which nothing needs. Nor does
+        // The rest fall in sync markers, or in the mark of a sealed segment's last commit, which nothing needs. Nor
+        // does
         // a sound log need its spans.
         assertTrue(noticed > 0.9 * (disk.usedBytes() - disk.sizeOf("open-spans")));
     }
@@ -59,7 +60,7 @@ class LogDamageTest {
                 MemoryDisk damaged = disk.copy();
                 Disk.File contents = damaged.open(file);
                 contents.write(offset, new byte[] {(byte) (contents.read(offset, 1)[0] ^ random.nextInt(1, 256))});
-                ByteRepair.mend(damaged);
+                ByteRepair.repair(damaged);
                 assertFalse(isNoticed(damaged, file + " at " + offset));
             }
         }
@@ -97,7 +98,7 @@ class LogDamageTest {
         disk.refuseReadsAt(last, disk.sizeOf(last) - 1);
 
         assertThrows(UncheckedIOException.class, () -> Log.open(disk, new Lineage(), LIMITS));
-        assertThrows(UncheckedIOException.class, () -> ByteRepair.mend(disk));
+        assertThrows(UncheckedIOException.class, () -> ByteRepair.repair(disk));
         assertFalse(isNoticed(disk.copy(), "once the disk reads again"));
     }
 

@@ -30,30 +30,30 @@ final class DamageAtStart {
     private static final Duration PAUSE = Duration.ofMillis(500);
 
     /** Enough to repair the log and then set aside both parts. A disk that needs more spoils what it is given. */
-    private static final int MOST_MENDINGS = 4;
+    private static final int MOST_REPAIRS = 4;
 
     private final DataFolder folder;
     private Duration waited = Duration.ZERO;
-    private int mendings;
+    private int repairs;
 
     DamageAtStart(DataFolder folder) {
         this.folder = folder;
     }
 
     boolean mayGoOn() {
-        return mendings < MOST_MENDINGS;
+        return repairs < MOST_REPAIRS;
     }
 
-    void mendLog(LogDamagedException damage) throws IOException {
+    void repairLog(LogDamagedException damage) throws IOException {
         int repaired;
         try {
-            repaired = ByteRepair.mend(new FileDisk(folder.log()));
+            repaired = ByteRepair.repair(new FileDisk(folder.log()));
         } catch (ReadRefusedException refusal) {
             onRefusal(refusal);
             return;
         }
         if (repaired > 0) {
-            noteMending();
+            noteRepairing();
             LOG.warn("{}; repaired {} wrong bytes, but check the disk", damage.getMessage(), repaired);
         } else {
             setLogAside(String.valueOf(damage.getMessage()));
@@ -71,21 +71,21 @@ final class DamageAtStart {
         setLogAside("the disk will not read some of the log (" + refusal.getMessage() + ")");
     }
 
-    /** Returns whether any table has been mended. */
+    /** Returns whether any table has been repaired. */
     static boolean restoreTableEnds(DataFolder folder) {
-        List<String> mended =
+        List<String> repaired =
                 Quarantine.isCondemned(folder.store()) ? List.of() : new TableEnds(folder.store()).restore();
-        mended.forEach(
+        repaired.forEach(
                 table -> LOG.warn("the end of {} was damaged, and is restored from its copy; check the disk", table));
-        if (!mended.isEmpty()) {
+        if (!repaired.isEmpty()) {
             folder.damageDate().setToNow();
         }
-        return !mended.isEmpty();
+        return !repaired.isEmpty();
     }
 
-    void mendStore(StoreDamagedException damage) throws IOException {
+    void repairStore(StoreDamagedException damage) throws IOException {
         if (restoreTableEnds(folder)) {
-            noteMending();
+            noteRepairing();
             return;
         }
         if (damage.mayPass() && triesAgain(PATIENCE_WITH_STORE)) {
@@ -94,14 +94,14 @@ final class DamageAtStart {
         if (damage.mayPass() && severalRefuse(folder.store(), name -> name.endsWith(".sst"))) {
             throw damage;
         }
-        noteMending();
+        noteRepairing();
         LOG.error("{}; setting the store aside, to be rebuilt", damage.getMessage());
         UnloggedWrites.await(folder, TableRemains.tablesIn(folder.store()));
         folder.quarantine().takeStore(folder.store());
     }
 
-    private void noteMending() {
-        mendings++;
+    private void noteRepairing() {
+        repairs++;
         folder.damageDate().setToNow();
     }
 
@@ -113,7 +113,7 @@ final class DamageAtStart {
     }
 
     private void setLogAside(String problem) throws IOException {
-        noteMending();
+        noteRepairing();
         LOG.error("{}; setting the log aside, to take back what can be read", problem);
         // The new log gives the same positions to other writes.
         Files.deleteIfExists(folder.runs());

@@ -128,7 +128,7 @@ public final class DataFolder implements Closeable {
     }
 
     /** For a replica that is starting. Puts right whichever of its two identity files needs it, if there is room. */
-    void mendIdentity() {
+    void repairIdentity() {
         try {
             if (Objects.requireNonNull(identity).save(new FileDisk(path))) {
                 LOG.warn("{} was damaged, and is written again from its copy; check the disk", FolderIdentity.FILE);

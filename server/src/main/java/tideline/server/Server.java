@@ -149,7 +149,7 @@ public final class Server implements AutoCloseable {
                     vmClock.hasGeneration() ? "" : ", though this hypervisor does not tell them from migrations");
         }
         folder = resources.add(DataFolder.open(config.data(), config.replica().name()));
-        folder.mendIdentity();
+        folder.repairIdentity();
         folder.reserve().releaseIfNeeded();
         disk = DiskBudget.of(config.data());
         network = resources.add(new SocketNetwork(

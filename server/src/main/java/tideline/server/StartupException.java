@@ -1,6 +1,6 @@
 package tideline.server;
 
-/** A replica cannot start, for a reason that its operator can mend. The message says how. */
+/** A replica cannot start, for a reason that its operator can repair. The message says how. */
 public final class StartupException extends Exception {
     private static final long serialVersionUID = 1;
 

@@ -29,11 +29,11 @@ import tideline.store.api.StoreDamagedException;
 import tideline.store.rocks.SuspectTables;
 import tideline.store.snapshot.prepared.PreparationPolicy;
 import tideline.sync.Replica;
-import tideline.sync.commit.ReceiptFile;
+import tideline.sync.commit.IdempotencyRecordFile;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Host;
 import tideline.sync.host.Storage;
-import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.MetadataFile;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
@@ -51,7 +51,7 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
         if (copies.wasCopied()) {
             doubt(new FileDisk(folder.log()));
         }
-        StoredReplica stored = openMending(config, folder, host);
+        StoredReplica stored = openRepairing(config, folder, host);
         copies.renew();
         stored.raiseFormat(folder);
         return stored;
@@ -60,8 +60,8 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
     /** Makes a log that was copied into place start as restoring. */
     private static void doubt(Disk log) {
         LOG.warn("this folder was copied into place and may be old, so it must catch up before it answers");
-        DiskRoom.suffices(() -> ReceiptFile.setAside(log));
-        if (Memo.load(log) instanceof ReplicaMetadata metadata
+        DiskRoom.suffices(() -> IdempotencyRecordFile.setAside(log));
+        if (MetadataFile.load(log) instanceof ReplicaMetadata metadata
                 && !DiskRoom.suffices(() -> metadata.forNewLog().save(log))) {
             // It holds no writes, and a replica that lacks it is restoring too.
             log.delete(ReplicaMetadata.FILE);
@@ -69,18 +69,18 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
         }
     }
 
-    private static StoredReplica openMending(Config config, DataFolder folder, Host host)
+    private static StoredReplica openRepairing(Config config, DataFolder folder, Host host)
             throws IOException, StartupException {
-        var mender = new DamageAtStart(folder);
-        while (mender.mayGoOn()) {
+        var repairer = new DamageAtStart(folder);
+        while (repairer.mayGoOn()) {
             try {
                 return openAsItIs(config, folder, host);
             } catch (LogDamagedException damage) {
-                mender.mendLog(damage);
+                repairer.repairLog(damage);
             } catch (ReadRefusedException refusal) {
-                mender.onRefusal(refusal);
+                repairer.onRefusal(refusal);
             } catch (StoreDamagedException damage) {
-                mender.mendStore(damage);
+                repairer.repairStore(damage);
             }
         }
         return openAsItIs(config, folder, host);

@@ -21,7 +21,7 @@ public final class Supervisor implements AutoCloseable {
         return server;
     }
 
-    /** Blocks until a failure that cannot be mended, such as a failed fsync. The process should then end. */
+    /** Blocks until a failure that cannot be repaired, such as a failed fsync. The process should then end. */
     public Throwable awaitFailure() {
         while (true) {
             Throwable failure = server().awaitFailure();

@@ -11,7 +11,7 @@ import tideline.log.LineageCopy;
 import tideline.log.SalvagedLog;
 import tideline.server.disk.Quarantine;
 import tideline.store.StoreRemains;
-import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.MetadataFile;
 import tideline.sync.metadata.ReplicaMetadata;
 
 /**
@@ -51,7 +51,7 @@ final class UnloggedWrites {
     }
 
     private static boolean mayBeOld(Disk log) {
-        return !(Memo.load(log) instanceof ReplicaMetadata saved)
+        return !(MetadataFile.load(log) instanceof ReplicaMetadata saved)
                 || saved.state().mayBeOld();
     }
 }

@@ -147,7 +147,7 @@ class DefinedTwiceTest {
         requireConvergence(false);
     }
 
-    /** An honest fellow may find a hole just as it is asked about its ancestry. */
+    /** An honest peer depot may find a hole just as it is asked about its ancestry. */
     @Test
     void aLinkOutlivesALackingThatCrossesAQuestion() throws Exception {
         give(one, new Clock(7, "x", List.of()));

@@ -197,7 +197,7 @@ final class Forger implements AutoCloseable {
         var bytes = new ByteWriter();
         parcel.writeTo(bytes, ClockMap.EMPTY);
         send(new ParcelMessage.Offer(parcel.writes(), parcel.writes(), List.of(bytes.toBytes())));
-        return !next(ParcelMessage.Receipt.class).kept().isEmpty();
+        return !next(ParcelMessage.ParcelAck.class).kept().isEmpty();
     }
 
     private void sendSnapshotOf(ClockMap map, byte[] contents, Clock... madeUp) throws IOException {
@@ -210,7 +210,7 @@ final class Forger implements AutoCloseable {
         }
     }
 
-    /** A depot turns a snapshot down at first, while its fellow may yet answer. */
+    /** A depot turns a snapshot down at first, while its peer depot may yet answer. */
     private void insistOnASnapshot() throws IOException {
         do {
             beat();

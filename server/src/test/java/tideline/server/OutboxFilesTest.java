@@ -153,7 +153,7 @@ class OutboxFilesTest {
     }
 
     @Test
-    void verifyReportsDamageToOneCopyAndAStartMendsIt() throws Exception {
+    void verifyReportsDamageToOneCopyAndAStartRepairsIt() throws Exception {
         try (var train = TestServer.train(dir, "train-1", "127.0.0.1:1")) {
             write(train);
         }
@@ -164,7 +164,7 @@ class OutboxFilesTest {
 
         try (var train = TestServer.train(dir, "train-1", "127.0.0.1:1")) {
             TestServer.eventually(
-                    "mended", () -> train.storage().outbox().unmended().isEmpty());
+                    "mended", () -> train.storage().outbox().unrepaired().isEmpty());
             assertEquals(3, parcelsIn(train.storage().outbox()).size());
         }
         assertEquals(List.of(), problems());

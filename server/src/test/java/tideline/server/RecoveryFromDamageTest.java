@@ -122,17 +122,17 @@ class RecoveryFromDamageTest {
             String before = sendSomeAndKeepSome(depot, 10, 1L << 30);
             loseFlushes();
             spoil(file(FIRST_SEGMENT), 50);
-            assertMendsTo(before, depot);
+            assertRepairsTo(before, depot);
         }
     }
 
     @Test
     void unsentWritesBehindAGapThatOnlyTheOutboxAccountsForAreSent() throws Exception {
         try (var depot = TestServer.depot(dir, "depot");
-                var fellow = new TestServer(config("fellow", Role.DEPOT, 1L << 30, depot.listenAddress()))) {
-            String[] both = {depot.listenAddress(), fellow.listenAddress()};
-            fellow.get("/v1/status?wait_for=current&timeout=60s").expect(200);
-            try (var train = train(fellow.listenAddress())) {
+                var peerDepot = new TestServer(config("fellow", Role.DEPOT, 1L << 30, depot.listenAddress()))) {
+            String[] both = {depot.listenAddress(), peerDepot.listenAddress()};
+            peerDepot.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+            try (var train = train(peerDepot.listenAddress())) {
                 train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
             }
             try (var train = TestServer.train(dir, "train", both[1], both[0])) {
@@ -156,11 +156,11 @@ class RecoveryFromDamageTest {
     }
 
     @Test
-    void aLostLineageIsMendedFromAPeer() throws Exception {
+    void aLostLineageIsRepairedFromAPeer() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
             String before = sendSomeAndKeepSome(depot, 40, 20_000);
             spoil(file("log/lineage"), 10);
-            assertMendsTo(before, depot);
+            assertRepairsTo(before, depot);
         }
     }
 
@@ -183,7 +183,7 @@ class RecoveryFromDamageTest {
             try (FileChannel segment = FileChannel.open(file(FIRST_SEGMENT), WRITE)) {
                 segment.truncate(segment.size() - 100);
             }
-            assertMendsTo(before, depot);
+            assertRepairsTo(before, depot);
         }
     }
 
@@ -269,7 +269,7 @@ class RecoveryFromDamageTest {
         try (var depot = TestServer.depot(dir, "depot")) {
             String before = sendSomeAndKeepSome(depot, 2, 1L << 30);
             spoil(file("log/memo"), 1);
-            assertMendsTo(before, depot);
+            assertRepairsTo(before, depot);
         }
     }
 
@@ -278,7 +278,7 @@ class RecoveryFromDamageTest {
         try (var depot = TestServer.depot(dir, "depot")) {
             String before = sendSomeAndKeepSome(depot, 40, 20_000);
             spoil(largestTable(file("store")), 1);
-            assertMendsTo(before, depot);
+            assertRepairsTo(before, depot);
         }
     }
 
@@ -847,7 +847,7 @@ class RecoveryFromDamageTest {
     }
 
     /** Every export that is finished must be right, unless the train says that it is restoring. */
-    private void assertMendsTo(String expected, TestServer depot) throws Exception {
+    private void assertRepairsTo(String expected, TestServer depot) throws Exception {
         assertFalse(problems().isEmpty());
         try (var train = train(depot.listenAddress())) {
             eventually("the train is mended", () -> {

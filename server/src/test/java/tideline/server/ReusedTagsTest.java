@@ -148,7 +148,7 @@ class ReusedTagsTest {
         enterTunnelWithALogThatWasCut();
         forge(30);
         saveTen();
-        loseStoreAndMemo();
+        loseStoreAndMetadata();
 
         tunnel.leave();
 
@@ -166,7 +166,7 @@ class ReusedTagsTest {
         depot.call("DELETE", note("saved-3"), "").expect(200);
         String kept = depot.get(note("saved-4")).tag();
 
-        loseStoreAndMemo();
+        loseStoreAndMetadata();
 
         eventually("salvage is deleted", () -> !Files.exists(dir.resolve("train-1/salvage")));
         awaitBothHold(10);
@@ -524,7 +524,7 @@ class ReusedTagsTest {
         }
     }
 
-    private void loseStoreAndMemo() throws Exception {
+    private void loseStoreAndMetadata() throws Exception {
         loseStore();
         try (Stream<Path> files = Files.list(dir.resolve("train-1/log"))) {
             for (Path file : files.toList()) {

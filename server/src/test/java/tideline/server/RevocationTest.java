@@ -181,7 +181,7 @@ class RevocationTest {
     }
 
     @Test
-    void aListThatCannotBeUsedShowsInTheStatusUntilItIsMended() throws Exception {
+    void aListThatCannotBeUsedShowsInTheStatusUntilItIsRepaired() throws Exception {
         Path list = issue("depot-1", DAY).resolve("revoked.pem");
         String good = Files.readString(list);
         try (var depot = start("depot-1", Role.DEPOT, list.getParent())) {

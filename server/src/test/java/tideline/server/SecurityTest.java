@@ -88,15 +88,15 @@ class SecurityTest {
     }
 
     @Test
-    void aMemberCannotGiveADepotANameThatPartsItFromItsFellows() throws Exception {
+    void aMemberCannotGiveADepotANameThatPartsItFromItsPeerDepots() throws Exception {
         try (var depot = start("depot-1", Role.DEPOT, issue(fleet, "depot-1"));
                 var thief = startIn("another", "train-1", Role.TRAIN, depot.listenAddress())) {
             thief.put(CONFIRMED, "{}").expect(200);
             depot.put(CONFIRMED, "{}").expect(200);
             thief.put(CONFIRMED, "{}").expect(200);
 
-            try (var fellow = startIn("railway", "depot-2", Role.DEPOT, depot.listenAddress())) {
-                fellow.put(CONFIRMED, "{}").expect(200);
+            try (var peerDepot = startIn("railway", "depot-2", Role.DEPOT, depot.listenAddress())) {
+                peerDepot.put(CONFIRMED, "{}").expect(200);
             }
         }
     }

@@ -411,9 +411,9 @@ class StoreFaultTest {
     @Test
     void aTrainThatHasRefilledItsStoreAnswersThoughNoDepotCanVouchForIt() throws Exception {
         try (var depot = TestServer.depot(dir, "depot")) {
-            try (var fellow = new TestServer(TestServer.config(
+            try (var peerDepot = new TestServer(TestServer.config(
                     dir, "fellow", Role.DEPOT, Config.Security.LOOPBACK_ONLY, depot.listenAddress()))) {
-                fellow.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+                peerDepot.get("/v1/status?wait_for=current&timeout=60s").expect(200);
                 fill(depot);
             }
             eventually(

@@ -107,17 +107,17 @@ class TwoReplicasTest {
 
     @Test
     void anIsolatedReplicaNeitherDialsNorListensAndKeepsWhatItHad() throws Exception {
-        try (var fellow = TestServer.depot(dir, "depot-2")) {
+        try (var peerDepot = TestServer.depot(dir, "depot-2")) {
             String saved;
             try (var depot = new TestServer(
-                    TestServer.config(dir, "depot-1", Role.DEPOT, Security.LOOPBACK_ONLY, fellow.listenAddress()))) {
+                    TestServer.config(dir, "depot-1", Role.DEPOT, Security.LOOPBACK_ONLY, peerDepot.listenAddress()))) {
                 saved = depot.put(DEFECT + "?wait_for=peer&timeout=60s", "{}").tag();
             }
-            fellow.get(DEFECT + "?timeout=60s&wait_for=" + saved).expect(200);
-            fellow.call("DELETE", DEFECT, "").expect(200);
+            peerDepot.get(DEFECT + "?timeout=60s&wait_for=" + saved).expect(200);
+            peerDepot.call("DELETE", DEFECT, "").expect(200);
 
             var isolated = new Security(null, false, null, false, List.of(), List.of(), true, null);
-            Config config = TestServer.config(dir, "depot-1", Role.DEPOT, isolated, fellow.listenAddress());
+            Config config = TestServer.config(dir, "depot-1", Role.DEPOT, isolated, peerDepot.listenAddress());
             try (var copy = Server.start(config)) {
                 assertNull(copy.listenAddress());
             }

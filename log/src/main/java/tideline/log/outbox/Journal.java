@@ -31,7 +31,7 @@ final class Journal implements AutoCloseable {
     private final Segments segments;
     private final List<Long> leftovers;
 
-    private final NavigableSet<Long> unmended = new ConcurrentSkipListSet<>();
+    private final NavigableSet<Long> unrepaired = new ConcurrentSkipListSet<>();
     private @Nullable MirroredFile open;
     private List<FrameBuilder.Base> bases = List.of();
     private long headEnd;
@@ -53,8 +53,8 @@ final class Journal implements AutoCloseable {
         segments = scan.segments;
         leftovers = scan.leftovers;
         isCatalogStale = !Catalog.in(root).equals(segments.catalog());
-        unmended.addAll(scan.unmended);
-        mayLoseLastFrame = unmended.contains(Position.segment(segments.end()));
+        unrepaired.addAll(scan.unrepaired);
+        mayLoseLastFrame = unrepaired.contains(Position.segment(segments.end()));
         shown = scan.shown;
         highestStamp = scan.highestStamp;
     }
@@ -73,11 +73,11 @@ final class Journal implements AutoCloseable {
     }
 
     void suspect(long number) {
-        unmended.add(number);
+        unrepaired.add(number);
     }
 
-    List<Long> unmended() {
-        return List.copyOf(unmended);
+    List<Long> unrepaired() {
+        return List.copyOf(unrepaired);
     }
 
     Outbox.Prepared prepare(List<Parcel> parcels, ClockMap nextShown, long nextStamp, Consumer<Outbox.Entry> listener) {
@@ -101,7 +101,7 @@ final class Journal implements AutoCloseable {
             Invariant.require(
                     at == segments.end(), "the outbox has moved from %x to %x during a change", at, segments.end());
             if (!guarded(() -> file.append(payload))) {
-                // Resuming the segment mends it, so nothing more is added until both copies are whole.
+                // Resuming the segment repairs it, so nothing more is added until both copies are whole.
                 suspect(Position.segment(at));
                 close();
             }
@@ -145,14 +145,14 @@ final class Journal implements AutoCloseable {
                     .findFirst()
                     .orElse(numbers.getFirst());
             if (!MirroredFile.readAll(disk, lastChecked).damaged().isEmpty()) {
-                unmended.add(lastChecked);
+                unrepaired.add(lastChecked);
             }
         }
     }
 
     /** Only a sealed segment will do, and only if its first copy has just been read whole. */
     boolean dropSecondCopy(long number) {
-        if (number == Position.segment(segments.end()) || unmended.contains(number)) {
+        if (number == Position.segment(segments.end()) || unrepaired.contains(number)) {
             return false;
         }
         MirroredFile.Contents contents = MirroredFile.readAll(disk, number);
@@ -160,20 +160,20 @@ final class Journal implements AutoCloseable {
         if (!contents.damaged().isEmpty() || !contents.refused().isEmpty()) {
             return false;
         }
-        // The first copy may have been mended by a rename that a power cut would undo.
+        // The first copy may have been repaired by a rename that a power cut would undo.
         disk.syncFolder();
         disk.delete(Copy.B.of(MirroredFile.nameOf(number)));
         return true;
     }
 
-    /** The segment stays among the unmended, so that any damage in it is still reported. */
+    /** The segment stays among the unrepaired, so that any damage in it is still reported. */
     void secureLastFrame() {
         long last = Position.segment(segments.end());
-        if (!unmended.contains(last)) {
+        if (!unrepaired.contains(last)) {
             return;
         }
         try {
-            mend(last);
+            repair(last);
             suspect(last);
         } catch (DiskFullException _) {
             // Room for an unfinished frame was reserved in both copies.
@@ -185,10 +185,10 @@ final class Journal implements AutoCloseable {
         }
     }
 
-    void mend() {
+    void repair() {
         deleteLeftovers();
-        unmended.retainAll(segments.numbers());
-        unmended().forEach(this::mend);
+        unrepaired.retainAll(segments.numbers());
+        unrepaired().forEach(this::repair);
     }
 
     @Override
@@ -203,7 +203,7 @@ final class Journal implements AutoCloseable {
         return disk.usableBytes() >= segmentBytes ? segmentBytes / PADDING_ONE_IN : 0;
     }
 
-    private MirroredFile.Contents mend(long number) {
+    private MirroredFile.Contents repair(long number) {
         boolean isLast = number == Position.segment(segments.end());
         if (isLast) {
             close();
@@ -211,9 +211,9 @@ final class Journal implements AutoCloseable {
         MirroredFile.Contents contents = MirroredFile.readAll(disk, number).upTo(segments.endOf(number));
         // New files would lack for good what the disk may yet give.
         if (contents.refused().isEmpty() || contents.isWholeUpTo(segments.endOf(number))) {
-            MirroredFile.mend(disk, number, contents);
+            MirroredFile.repair(disk, number, contents);
         }
-        unmended.remove(number);
+        unrepaired.remove(number);
         if (isLast) {
             mayLoseLastFrame = false;
         }
@@ -238,7 +238,7 @@ final class Journal implements AutoCloseable {
 
     /** A power cut could tear one copy of the last sector, so both must be whole before anything is added. */
     private void resume(long number) {
-        MirroredFile.Contents contents = mend(number);
+        MirroredFile.Contents contents = repair(number);
         if (!contents.frames().isEmpty() && contents.isWholeUpTo(segments.endOf(number))) {
             MirroredFile.Frame first = contents.frames().getFirst();
             Item.forEachIn(first, (item, _) -> beginWith(((Item.Head) item).shown(), first.end()));

@@ -19,7 +19,7 @@ final class JournalScan {
     final List<Long> leftovers = new ArrayList<>();
 
     /** Segments of which one copy lacks something that the other has. */
-    final SortedSet<Long> unmended = new TreeSet<>();
+    final SortedSet<Long> unrepaired = new TreeSet<>();
 
     /** Segments that lack something in both copies. */
     final SortedSet<Long> incomplete = new TreeSet<>();
@@ -52,7 +52,7 @@ final class JournalScan {
             long end = listed.sealedEnd() == 0 ? contents.end() : listed.sealedEnd();
             segments.begin(number, end, listed);
             if (!contents.damaged().isEmpty()) {
-                unmended.add(number);
+                unrepaired.add(number);
             }
             (listed.sealedEnd() == 0 ? contents.damagedBeforeTheEnd() : contents.damaged())
                     .forEach(copy -> damaged.add(copy.of(MirroredFile.nameOf(number))));

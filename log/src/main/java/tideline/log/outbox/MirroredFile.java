@@ -136,7 +136,7 @@ final class MirroredFile implements AutoCloseable {
      * @param last whole in both copies, as are all before it
      */
     static MirroredFile resume(Disk disk, long number, Frame last) {
-        // The process may have been killed as it renamed a mended copy.
+        // The process may have been killed as it renamed a repaired copy.
         disk.syncFolder();
         return new MirroredFile(disk, number, last.offset()).startingWith(last.payload());
     }
@@ -174,7 +174,7 @@ final class MirroredFile implements AutoCloseable {
     }
 
     /** Gives each damaged copy all the frames, atomically, and in a new file that leaves any bad sector behind. */
-    static void mend(Disk disk, long number, Contents contents) {
+    static void repair(Disk disk, long number, Contents contents) {
         byte[] image = new byte[Math.toIntExact(contents.end())];
         for (Frame frame : contents.frames) {
             byte[] bytes = frame.toBytes(number);

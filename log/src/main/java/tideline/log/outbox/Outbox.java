@@ -323,7 +323,7 @@ public final class Outbox implements AutoCloseable {
     }
 
     /**
-     * Makes room by deleting the second copy of one segment, which is then among the {@link #unmended}. Returns whether it did.
+     * Makes room by deleting the second copy of one segment, which is then among the {@link #unrepaired}. Returns whether it did.
      *
      * @param logged the writes that this replica has outside the outbox too. A segment with any other keeps both copies.
      */
@@ -345,9 +345,9 @@ public final class Outbox implements AutoCloseable {
     }
 
     /** The files that are known to lack something that their other copy has. Does no IO. */
-    public List<String> unmended() {
-        List<String> files = new ArrayList<>(root.needsMending() ? List.of(Root.NAME) : List.of());
-        journal.unmended().forEach(number -> files.add(MirroredFile.nameOf(number)));
+    public List<String> unrepaired() {
+        List<String> files = new ArrayList<>(root.needsRepairing() ? List.of(Root.NAME) : List.of());
+        journal.unrepaired().forEach(number -> files.add(MirroredFile.nameOf(number)));
         return files;
     }
 
@@ -366,10 +366,10 @@ public final class Outbox implements AutoCloseable {
         return journal.mayLoseLastFrame();
     }
 
-    /** Mends those from their other copies, and deletes what a crash left behind. */
-    public void mend() {
+    /** Repairs those from their other copies, and deletes what a crash left behind. */
+    public void repair() {
         root.save();
-        journal.mend();
+        journal.repair();
     }
 
     @Override

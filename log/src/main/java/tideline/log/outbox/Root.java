@@ -67,7 +67,7 @@ public final class Root {
     private Copy doubtful;
 
     /** Whether the copies may differ, and no change is under way. */
-    private volatile boolean needsMending;
+    private volatile boolean needsRepairing;
 
     /** Reads, and changes nothing. */
     Root(Disk disk, IntSupplier spareBytes) {
@@ -80,9 +80,9 @@ public final class Root {
             throw new OutboxUnreadableException(NAME);
         }
         values = a.sequence == sequence ? a.values : b.values;
-        needsMending = a.sequence != b.sequence;
+        needsRepairing = a.sequence != b.sequence;
         // Two copies look alike even if the second one's fsync failed.
-        doubtful = sequence == 0 ? Copy.A : !needsMending ? a.writtenLast : a.sequence < b.sequence ? Copy.A : Copy.B;
+        doubtful = sequence == 0 ? Copy.A : !needsRepairing ? a.writtenLast : a.sequence < b.sequence ? Copy.A : Copy.B;
         existed = sequence > 0;
         wasLost = sequence == 0 && (isOnDisk(Copy.A) || isOnDisk(Copy.B));
     }
@@ -144,7 +144,7 @@ public final class Root {
      * @throws DiskFullException if the root has outgrown its spare room. The changes stay staged.
      */
     public void save() {
-        if (needsMending || !hasSaved(revision())) {
+        if (needsRepairing || !hasSaved(revision())) {
             write();
         }
     }
@@ -174,16 +174,16 @@ public final class Root {
     }
 
     /** Does no IO. */
-    boolean needsMending() {
-        return needsMending;
+    boolean needsRepairing() {
+        return needsRepairing;
     }
 
     /** Reads both copies again. */
     synchronized void check() {
         for (Copy copy : Copy.values()) {
-            if (!needsMending && read(copy).sequence != sequence) {
+            if (!needsRepairing && read(copy).sequence != sequence) {
                 doubtful = copy;
-                needsMending = true;
+                needsRepairing = true;
                 // A new file leaves a bad sector behind.
                 reservedBytes[copy.ordinal()] = 0;
             }
@@ -204,10 +204,10 @@ public final class Root {
             doubtful = doubtful.other();
             write(doubtful, frame.toBytes());
         } catch (RuntimeException failure) {
-            needsMending = true;
+            needsRepairing = true;
             throw failure;
         }
-        needsMending = false;
+        needsRepairing = false;
         savedRevision = written;
     }
 

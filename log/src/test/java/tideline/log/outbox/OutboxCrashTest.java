@@ -81,7 +81,7 @@ class OutboxCrashTest {
             switch (random.nextInt(40)) {
                 case 0 -> disk.failNextSync();
                 case 1, 2 -> disk.capacity(disk.usedBytes() + random.nextInt(3000));
-                case 3, 4 -> outbox.mend();
+                case 3, 4 -> outbox.repair();
                 case 5, 6, 7 -> {
                     outbox.root().put("n", new ByteWriter().varLong(counter + 1).toBytes());
                     counter++;

@@ -119,7 +119,7 @@ class OutboxTest {
     }
 
     @Test
-    void anyOneFlippedBitIsMendedFromTheOtherCopy() {
+    void anyOneFlippedBitIsRepairedFromTheOtherCopy() {
         outbox.root().put("roster", new byte[] {7});
         List<Parcel> kept = save(8);
         for (String file : disk.list()) {
@@ -128,9 +128,9 @@ class OutboxTest {
                 damaged.flipBit(file, offset);
                 Outbox reopened = open(damaged);
                 assertEquals(kept, parcelsIn(reopened));
-                reopened.mend();
+                reopened.repair();
 
-                // The mended copy must now do alone.
+                // The repaired copy must now do alone.
                 damaged.delete(file.replaceAll(".$", file.endsWith("a") ? "b" : "a"));
                 Outbox alone = open(damaged);
                 assertEquals(kept, parcelsIn(alone), file + " at " + offset);
@@ -142,7 +142,7 @@ class OutboxTest {
     }
 
     @Test
-    void aRunningOutboxFindsRotAndRefusedSectorsAndMendsThem() {
+    void aRunningOutboxFindsRotAndRefusedSectorsAndRepairsThem() {
         List<Parcel> kept = save(30);
         disk.flipBit("000000000001.b", 100);
         disk.refuseReadsAt("000000000002.a", 100);
@@ -150,10 +150,10 @@ class OutboxTest {
 
         assertEquals(kept, parcelsIn(outbox));
         outbox.checkNext();
-        assertEquals(Set.of("root", "000000000001", "000000000002"), Set.copyOf(outbox.unmended()));
+        assertEquals(Set.of("root", "000000000001", "000000000002"), Set.copyOf(outbox.unrepaired()));
 
-        outbox.mend();
-        assertEquals(List.of(), open(disk).unmended());
+        outbox.repair();
+        assertEquals(List.of(), open(disk).unrepaired());
     }
 
     @Test
@@ -173,13 +173,13 @@ class OutboxTest {
     }
 
     @Test
-    void norDoesARunningOutboxMendItAway() {
+    void norDoesARunningOutboxRepairItAway() {
         List<Parcel> kept = save(30);
         disk.refuseReadsAt("000000000001.a", 0);
         disk.flipBit("000000000001.b", 100);
         parcelsIn(outbox);
         outbox.checkNext();
-        outbox.mend();
+        outbox.repair();
 
         disk.stopRefusingReads();
 
@@ -289,7 +289,7 @@ class OutboxTest {
     }
 
     @Test
-    void aParcelThatCanBeNeitherFinishedNorErasedIsSavedAndItsOtherCopyIsMended() {
+    void aParcelThatCanBeNeitherFinishedNorErasedIsSavedAndItsOtherCopyIsRepaired() {
         List<Parcel> kept = save(2);
         kept.add(fleet.next(1));
         Outbox.Prepared prepared = outbox.prepare(List.of(kept.getLast()), ClockMap.EMPTY, 0);
@@ -301,7 +301,7 @@ class OutboxTest {
         assertEquals(kept, parcelsIn(open(disk)));
         assertThrows(DiskFullException.class, () -> outbox.keep(List.of(fleet.next(1))));
         disk.lackRoomFor(_ -> false);
-        outbox.mend();
+        outbox.repair();
         disk.delete("000000000001.a");
         assertEquals(kept, parcelsIn(open(disk)));
     }

@@ -169,7 +169,7 @@ final class IndexMaintainer {
         hasUnloggedWork = true;
     }
 
-    /** Damage is mended at once. Any other failure is likely to come again, so the build waits. */
+    /** Damage is repaired at once. Any other failure is likely to come again, so the build waits. */
     void fail(RuntimeException failure) {
         if (!(failure instanceof IndexFailure)) {
             host.report("indexing", failure);

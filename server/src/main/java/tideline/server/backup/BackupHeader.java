@@ -8,7 +8,7 @@ import tideline.base.bytes.FieldWriter;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.log.UnknownFormatException;
-import tideline.sync.commit.Receipt;
+import tideline.sync.commit.IdempotencyRecord;
 
 /**
  * What a backup is of.
@@ -17,7 +17,7 @@ import tideline.sync.commit.Receipt;
  * @param map exactly the writes that its snapshot holds
  * @param hasParcels whether the outbox follows the snapshot, as it does in every new backup
  * @param revocations the lists of revoked certificates that the replica had accepted
- * @param receipts of the latest keyed requests whose writes it holds
+ * @param idempotencyRecords of the latest keyed requests whose writes it holds
  * @param signedMaps a train's file of them, by which it can prove other writers' writes; or empty
  * @param featureLevel the highest that the replica knew its fleet to have reached
  */
@@ -28,7 +28,7 @@ public record BackupHeader(
         ClockMap map,
         boolean hasParcels,
         List<byte[]> revocations,
-        List<Receipt> receipts,
+        List<IdempotencyRecord> idempotencyRecords,
         byte[] signedMaps,
         int featureLevel) {
     private static final int VERSION = 3;
@@ -45,7 +45,7 @@ public record BackupHeader(
         map.writeTo(out);
         new FieldWriter(out)
                 .values(1, revocations, (list, to) -> to.sized(list))
-                .values(2, receipts, (receipt, to) -> to.sized(receipt.toBytes()))
+                .values(2, idempotencyRecords, (idempotencyRecord, to) -> to.sized(idempotencyRecord.toBytes()))
                 .bytes(3, signedMaps)
                 .number(4, featureLevel);
         return out.toBytes();
@@ -68,7 +68,8 @@ public record BackupHeader(
                 map,
                 version == VERSION,
                 fields.values(1, Integer.MAX_VALUE, ByteReader::sized),
-                fields.values(2, Integer.MAX_VALUE, receipt -> Receipt.parse(receipt.sized())),
+                fields.values(
+                        2, Integer.MAX_VALUE, idempotencyRecord -> IdempotencyRecord.parse(idempotencyRecord.sized())),
                 fields.bytes(3),
                 (int) fields.numberUpTo(4, Integer.MAX_VALUE));
     }

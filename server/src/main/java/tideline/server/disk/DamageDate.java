@@ -11,7 +11,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.ChecksummedFile;
 
 /**
- * When a start last found damage on this disk. The damage may be mended within a second, and the train switched off
+ * When a start last found damage on this disk. The damage may be repaired within a second, and the train switched off
  * before it reaches a depot, but an operator must still hear of it. Thread-safe.
  */
 public final class DamageDate {

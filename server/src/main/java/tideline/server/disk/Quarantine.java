@@ -15,8 +15,8 @@ import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.log.Log;
 import tideline.log.SalvagedLog;
-import tideline.sync.commit.ReceiptFile;
-import tideline.sync.metadata.Memo;
+import tideline.sync.commit.IdempotencyRecordFile;
+import tideline.sync.metadata.MetadataFile;
 import tideline.sync.metadata.ReplicaMetadata;
 
 /**
@@ -140,14 +140,14 @@ public final class Quarantine {
         if (predecessors.isEmpty() || Log.exists(log)) {
             return;
         }
-        if (Memo.load(predecessors.getLast()) instanceof ReplicaMetadata metadata) {
+        if (MetadataFile.load(predecessors.getLast()) instanceof ReplicaMetadata metadata) {
             metadata.afterDamage().save(log);
         }
         new SalvagedLog(predecessors.getLast()).passLineageTo(log);
         // They are moved, since a copy would lack whatever the disk refuses just now.
-        ReceiptFile.setAside(predecessors.getLast());
+        IdempotencyRecordFile.setAside(predecessors.getLast());
         for (Path file : FileTrees.children(setAside("log").getLast())) {
-            if (ReceiptFile.holdsReceipts(file.getFileName().toString())) {
+            if (IdempotencyRecordFile.holdsIdempotencyRecords(file.getFileName().toString())) {
                 Files.move(file, logFolder.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
             }
         }

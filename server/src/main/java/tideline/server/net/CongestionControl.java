@@ -59,11 +59,11 @@ final class CongestionControl {
         if (warning != null && !warning.equals(before)) {
             LOG.warn("{}", warning);
         }
-        boolean mended = before != null && warning == null;
-        if (mended) {
+        boolean repaired = before != null && warning == null;
+        if (repaired) {
             LOG.info("links now use the congestion control {}", algorithm);
         }
-        return mended;
+        return repaired;
     }
 
     /** Returns whether the socket now uses the algorithm. It may be changed at any point in a connection's life. */

@@ -18,7 +18,7 @@ import tideline.server.StartupException;
 import tideline.server.backup.BackupReader;
 import tideline.store.RocksStore;
 import tideline.store.api.SnapshotInstaller;
-import tideline.sync.commit.ReceiptFile;
+import tideline.sync.commit.IdempotencyRecordFile;
 import tideline.sync.metadata.MetadataFormats;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.migration.RestoredLevel;
@@ -45,8 +45,8 @@ public final class Restore {
             try {
                 folder.beginRestore(backup.header().revocations());
                 if (name.equals(backup.header().replica())) {
-                    ReceiptFile.restore(
-                            new FileDisk(folder.log()), backup.header().receipts());
+                    IdempotencyRecordFile.restore(
+                            new FileDisk(folder.log()), backup.header().idempotencyRecords());
                 }
                 install(backup, folder, name);
             } catch (IOException | RuntimeException failure) {

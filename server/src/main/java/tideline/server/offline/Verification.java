@@ -22,7 +22,7 @@ import tideline.server.DataFolder;
 import tideline.server.disk.Quarantine;
 import tideline.store.StoreInspection;
 import tideline.store.api.StoreDamagedException;
-import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.MetadataFile;
 import tideline.sync.metadata.ReplicaMetadata;
 
 /**
@@ -40,7 +40,7 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
         if (isThere(folder.log(), problems)) {
             Disk disk = new FileDisk(folder.log());
             log = inspectLog(disk, lineage, logProgress, problems);
-            if (Memo.load(disk) == null) {
+            if (MetadataFile.load(disk) == null) {
                 problems.add("log/" + ReplicaMetadata.FILE
                         + (disk.list().contains(ReplicaMetadata.FILE) ? " is damaged" : " is missing"));
             }

@@ -24,13 +24,13 @@ import tideline.sync.wire.CreditMessage;
 import tideline.sync.wire.DeltaCost;
 import tideline.sync.wire.GatherMessage;
 import tideline.sync.wire.HealthMessage;
+import tideline.sync.wire.IdempotencyRecordMessage;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.NameMessage;
 import tideline.sync.wire.ParcelMessage;
-import tideline.sync.wire.ReceiptMessage;
 import tideline.sync.wire.ReportChanges;
 import tideline.sync.wire.Sighting;
 import tideline.sync.wire.StateMessage;
@@ -124,7 +124,7 @@ final class MessageSpecimens {
             new GatherMessage.Gathered(-1, ticks().lastTags(), false, List.of()),
             new ParcelMessage.Unsettled(false, ticks()),
             new ParcelMessage.Offer(ticks(), ticks(), List.of(new byte[] {1})),
-            new ParcelMessage.Receipt(ticks(), ticks().lastTags(), ticks().lastTags(), true, true, 1, false),
+            new ParcelMessage.ParcelAck(ticks(), ticks().lastTags(), ticks().lastTags(), true, true, 1, false),
             new StateMessage.Standing(5, true, List.of("depot-2"), List.of(), false, "1f ca"),
             new StateMessage.RosterDigest(List.of(new StateMessage.RosterDigest.Bucket(200, -3))),
             new StateMessage.Listings(List.of(new Listing(
@@ -147,12 +147,12 @@ final class MessageSpecimens {
                     2))),
             new StateMessage.Unmet(new Target("a", 3, 0, "1f ca", ClockMap.of(List.of(new Tag(2, 301))))),
             new StateMessage.Answers(List.of(new Answer(-1, 2, true)), ClockMap.of(List.of(new Tag(2, 301)))),
-            new ReceiptMessage.KeepReceipts(List.of(new byte[] {1})),
-            new ReceiptMessage.ReceiptsKept(1),
-            new ReceiptMessage.LastReceiptWanted(),
-            new ReceiptMessage.LastReceipt(List.of(new byte[] {1})),
-            new ReceiptMessage.ReceiptsWanted("train-17"),
-            new ReceiptMessage.ReceiptsReturned("train-17", List.of(new byte[] {1})),
+            new IdempotencyRecordMessage.KeepIdempotencyRecords(List.of(new byte[] {1})),
+            new IdempotencyRecordMessage.IdempotencyRecordsKept(1),
+            new IdempotencyRecordMessage.LastIdempotencyRecordWanted(),
+            new IdempotencyRecordMessage.LastIdempotencyRecord(List.of(new byte[] {1})),
+            new IdempotencyRecordMessage.IdempotencyRecordsWanted("train-17"),
+            new IdempotencyRecordMessage.IdempotencyRecordsReturned("train-17", List.of(new byte[] {1})),
             new TrustMessage.LevelReached(1),
             new TrustMessage.Signed(new byte[] {1, 2}),
             new TrustMessage.SignatureWanted(LATE),

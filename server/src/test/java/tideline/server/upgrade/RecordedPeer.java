@@ -41,7 +41,8 @@ final class RecordedPeer {
     void play(Transcript transcript, Role role) throws IOException {
         for (byte[] frame : transcript.saidBy(role)) {
             boolean isOfLaterStream = ABOUT_A_STREAM.indexOf(frame[0]) >= 0 && frame[1] != 1;
-            boolean isConfirmation = (frame[0] == 'A' && frame[2] != 0) || frame[0] == 's' || isReceipt(frame);
+            boolean isConfirmation =
+                    (frame[0] == 'A' && frame[2] != 0) || frame[0] == 's' || isIdempotencyRecord(frame);
             if (!isOfLaterStream && !isConfirmation && frame[0] != 'E') {
                 await(cueFor((char) frame[0], role));
                 socket.getOutputStream().write(new ByteWriter().sized(frame).toBytes());
@@ -56,7 +57,7 @@ final class RecordedPeer {
         }
     }
 
-    private static boolean isReceipt(byte[] frame) {
+    private static boolean isIdempotencyRecord(byte[] frame) {
         return frame[0] == '#' && frame[1] == 'P' && frame[2] == 3;
     }
 

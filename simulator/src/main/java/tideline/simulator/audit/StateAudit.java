@@ -45,13 +45,13 @@ public final class StateAudit {
     private final Map<String, Long> stragglingSinceMillis = new TreeMap<>();
     private final Map<String, Long> lastLateMillis = new TreeMap<>();
     private boolean neverRestored;
-    private final Set<String> fellows = new TreeSet<>();
+    private final Set<String> peerDepots = new TreeSet<>();
     private final Set<String> retired;
 
     /** @param retired the replicas that an operator has so far said to be gone for good */
     public StateAudit(Ledger ledger, ReplicaSettings settings, boolean neverRestored, Set<String> retired) {
         this.retired = retired;
-        fellows.addAll(settings.peers());
+        peerDepots.addAll(settings.peers());
         this.ledger = ledger;
         this.settings = settings;
         this.neverRestored = neverRestored && !settings.newFleet();
@@ -81,7 +81,7 @@ public final class StateAudit {
                     (before, _) -> new Debt(before.link(), before.backlog(), own));
         }
         if (link.isToDepot()) {
-            fellows.add(link.peerName());
+            peerDepots.add(link.peerName());
         }
     }
 
@@ -181,7 +181,7 @@ public final class StateAudit {
         links.removeIf(PeerClaims::hasEnded);
         if (state == ReplicaState.CURRENT || state == ReplicaState.CATCHING_UP) {
             boolean isAlone = settings.role() == Role.DEPOT
-                    ? retired.containsAll(fellows)
+                    ? retired.containsAll(peerDepots)
                     : settings.peers().isEmpty();
             Violation.unless(linkedToDepot || isAlone, "it says %s while it is cut off from the depots", state);
         }

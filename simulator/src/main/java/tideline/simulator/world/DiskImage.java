@@ -14,7 +14,7 @@ import tideline.simulator.audit.StoreImage;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.host.FeatureLevel;
-import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.MetadataFile;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.migration.RestoredLevel;
 import tideline.sync.trust.BackupProofs;
@@ -50,7 +50,7 @@ public record DiskImage(
         BackupProofs proofs = source.replica().backupProofs();
         StoreContents shown = process.store().shown();
         var image = new DiskImage(new MemoryDisk(), new StoreImage.InMemory(shown), List.of(), shown.writes(), false);
-        if (Memo.load(source.disk().copy()) instanceof ReplicaMetadata metadata) {
+        if (MetadataFile.load(source.disk().copy()) instanceof ReplicaMetadata metadata) {
             metadata.forNewLog().save(image.disk);
         }
         var lineage = new Lineage();
@@ -140,7 +140,7 @@ public record DiskImage(
             (name.startsWith(OUTBOX) ? damaged : successor).delete(name);
         }
         successor.syncFolder();
-        if (Memo.load(damaged) instanceof ReplicaMetadata metadata) {
+        if (MetadataFile.load(damaged) instanceof ReplicaMetadata metadata) {
             metadata.afterDamage().save(successor);
         }
         new SalvagedLog(damaged).passLineageTo(successor);

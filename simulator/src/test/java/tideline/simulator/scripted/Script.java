@@ -35,7 +35,7 @@ public abstract class Script {
     public static final SyncTuning TUNING = new SyncTuning(10, 500, 500, 0, 8, 2, 45_000, 0);
     public static final Duration RETENTION = Duration.ofSeconds(30);
 
-    /** Long enough that even what a depot keeps for its fellows is gone. */
+    /** Long enough that even what a depot keeps for its peer depots is gone. */
     public static final Duration BEYOND_RETENTION = RETENTION.multipliedBy(3);
 
     private final List<ReplicaEvent> events = new ArrayList<>();

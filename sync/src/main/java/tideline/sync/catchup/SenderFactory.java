@@ -1,7 +1,7 @@
 package tideline.sync.catchup;
 
 import org.jspecify.annotations.Nullable;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.custody.PeerCustody;
 import tideline.sync.delta.DeltaSender;
 import tideline.sync.delta.LiveBroadcast;

@@ -11,6 +11,7 @@ import tideline.record.Merge;
 import tideline.record.origin.StampChooser;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
+import tideline.sync.custody.LostWrites;
 import tideline.sync.host.Environment;
 
 /**

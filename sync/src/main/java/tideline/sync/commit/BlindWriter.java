@@ -24,6 +24,8 @@ import tideline.record.origin.BlindEdit;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.StoreFailedException;
 import tideline.store.api.View;
+import tideline.sync.custody.LostWrites;
+import tideline.sync.custody.OutboxWriter;
 import tideline.sync.host.Environment;
 import tideline.sync.model.BlindConditionException;
 import tideline.sync.model.WriteOutcome;
@@ -36,7 +38,7 @@ final class BlindWriter {
     private final Environment env;
     private final OutboxWriter outbox;
     private final LostWrites lost;
-    private final ReceiptFile receipts;
+    private final IdempotencyRecordFile idempotencyRecords;
 
     private final BlindStamps stamps;
     private final SideClock clock;
@@ -44,11 +46,11 @@ final class BlindWriter {
     private @Nullable Tag last;
     private long runningHash = Parcel.FIRST_HASH;
 
-    BlindWriter(Environment env, OutboxWriter outbox, LostWrites lost, ReceiptFile receipts) {
+    BlindWriter(Environment env, OutboxWriter outbox, LostWrites lost, IdempotencyRecordFile idempotencyRecords) {
         this.env = env;
         this.outbox = outbox;
         this.lost = lost;
-        this.receipts = receipts;
+        this.idempotencyRecords = idempotencyRecords;
         stamps = new BlindStamps(env, lost);
         clock = new SideClock(env);
     }
@@ -89,11 +91,11 @@ final class BlindWriter {
             from += request.edits().size();
         }
         if (!blocks.isEmpty()) {
-            receipts.write(Receipt.allOf(requests, answers));
+            idempotencyRecords.write(IdempotencyRecord.allOf(requests, answers));
             park(
                     Parcel.ofCommit(needs, blocks, runningHash, true),
                     fitted.writes().getLast().tag());
-            receipts.keep();
+            idempotencyRecords.keep();
         }
         return answers;
     }

@@ -11,7 +11,7 @@ import tideline.sync.model.WriteOutcome;
 /**
  * A client's edits, which share one fate.
  *
- * @param key what its tags are to be kept under in the {@link ReceiptFile}, if anything
+ * @param key what its tags are to be kept under in the {@link IdempotencyRecordFile}, if anything
  * @param vmGeneration when it came
  */
 record ClientRequest(List<Edit> edits, @Nullable String key, long vmGeneration, Consumer<WriteOutcome> done) {

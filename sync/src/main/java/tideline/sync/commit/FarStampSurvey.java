@@ -40,7 +40,7 @@ public final class FarStampSurvey {
         saved = stamps.writes();
     }
 
-    public void tick() {
+    public void onTimer() {
         var now = new WallTime(env.loop().wallMillis());
         if (isWorking
                 || !now.isFarBehind(env.outbox().highestStamp())

@@ -16,6 +16,11 @@ import tideline.store.api.StoreDamagedException;
 import tideline.store.api.TooHeavyException;
 import tideline.store.api.View;
 import tideline.sync.commit.HeavyRequests.Drafted;
+import tideline.sync.custody.Confirmations;
+import tideline.sync.custody.LostWrites;
+import tideline.sync.custody.OutboxWriter;
+import tideline.sync.fork.ForkCopies;
+import tideline.sync.fork.Forks;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -105,8 +110,8 @@ public final class GroupCommitter {
         commitNext();
     }
 
-    public ReceiptFile receipts() {
-        return logWriter.receipts();
+    public IdempotencyRecordFile idempotencyRecords() {
+        return logWriter.idempotencyRecords();
     }
 
     public void noteCopiesIn(CopyNotes notes) {

@@ -26,6 +26,12 @@ import tideline.store.api.Draft;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.StoreFailedException;
 import tideline.store.api.View;
+import tideline.sync.custody.LostWrites;
+import tideline.sync.custody.OutboxWriter;
+import tideline.sync.fork.ForkCopies;
+import tideline.sync.fork.Forks;
+import tideline.sync.fork.ShadowedWrites;
+import tideline.sync.fork.TickSpan;
 import tideline.sync.host.Environment;
 import tideline.sync.model.RunningClock;
 import tideline.sync.model.WriteOutcome;
@@ -63,7 +69,7 @@ final class LogWriter {
     private final RunningClock running;
 
     private final OutboxWriter outbox;
-    private final ReceiptFile receipts;
+    private final IdempotencyRecordFile idempotencyRecords;
     private final BlindWriter blindWriter;
 
     private volatile CopyNotes copyNotes = CopyNotes.NONE;
@@ -84,14 +90,14 @@ final class LogWriter {
 
         this.env = env;
         this.running = env.runningClock();
-        this.receipts = ReceiptFile.open(env.storage());
+        this.idempotencyRecords = IdempotencyRecordFile.open(env.storage());
         this.removalClock = new SideClock(env);
-        this.blindWriter = new BlindWriter(env, outbox, lost, receipts);
+        this.blindWriter = new BlindWriter(env, outbox, lost, idempotencyRecords);
         this.logged = env.causalContext(env.newest());
     }
 
-    ReceiptFile receipts() {
-        return receipts;
+    IdempotencyRecordFile idempotencyRecords() {
+        return idempotencyRecords;
     }
 
     /** From the loop. */
@@ -159,7 +165,7 @@ final class LogWriter {
         List<WriteOutcome> answers =
                 isSalvaged ? List.of(new WriteOutcome.Saved(fitted.tags())) : preconditions.outcomes(fitted.tags());
         if (!writes.isEmpty()) {
-            receipts.write(Receipt.allOf(requests, answers));
+            idempotencyRecords.write(IdempotencyRecord.allOf(requests, answers));
         }
         List<Block> local = List.copyOf(blocks);
         List<TickRanges> spans = local.stream().map(Block::ranges).toList();
@@ -231,7 +237,7 @@ final class LogWriter {
             if (env.storage().disk().usableBytes() < Blocks.sizeBytes(finished.blocks()) + ROOM_TO_SHOW_BYTES) {
                 throw new DiskFullException("no room both to log a draft and to show it");
             }
-            receipts.write(Receipt.allOf(drafted.group(), answers));
+            idempotencyRecords.write(IdempotencyRecord.allOf(drafted.group(), answers));
 
             append(finished.blocks(), finished.blocks(), List.of());
             forgetAllBut(List.of());
@@ -353,7 +359,7 @@ final class LogWriter {
         lastTick += localWrites;
         if (localWrites > 0) {
             runningHash = parcels.getFirst().hashAfter();
-            receipts.keep();
+            idempotencyRecords.keep();
         }
     }
 

@@ -2,6 +2,7 @@ package tideline.sync.commit;
 
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.host.Environment;
 
 /**

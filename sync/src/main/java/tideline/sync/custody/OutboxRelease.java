@@ -34,7 +34,7 @@ public final class OutboxRelease {
     }
 
     /** @param isUrgent whether a flush is worth it for any parcel */
-    public void tick(boolean isDiskFull, boolean isUrgent, boolean keepsOwn) {
+    public void onTimer(boolean isDiskFull, boolean isUrgent, boolean keepsOwn) {
         if (isWorking || (env.outbox().sizeBytes() == 0 && !parked.needsReview())) {
             return;
         }

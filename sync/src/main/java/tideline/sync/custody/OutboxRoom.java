@@ -80,7 +80,7 @@ public final class OutboxRoom {
         try {
             return isStalled()
                     && env.storeHealth().damage() == null
-                    && env.outbox().unmended().size() < MOST_SINGLE_COPIES
+                    && env.outbox().unrepaired().size() < MOST_SINGLE_COPIES
                     && env.outbox().dropASecondCopy(env.newest());
         } catch (DiskFullException _) {
             return false;

@@ -175,7 +175,7 @@ public final class UnsettledWrites {
     }
 
     /** About twice a second, on the loop. */
-    public synchronized void tick(boolean isOnlyDepotNow) {
+    public synchronized void onTimer(boolean isOnlyDepotNow) {
         isOnlyDepot = isOnlyDepotNow;
         if (isOnlyDepot) {
             settle(env.logged());

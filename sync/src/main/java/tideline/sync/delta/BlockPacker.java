@@ -12,7 +12,7 @@ import tideline.clock.TickRanges;
 import tideline.log.LogRead;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.wire.ParcelMessage.Unsettled;
 
 /**

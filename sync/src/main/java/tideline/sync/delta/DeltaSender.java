@@ -13,7 +13,7 @@ import tideline.clock.Tag;
 import tideline.log.LogRead;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
@@ -50,7 +50,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     private enum Phase {
         /** Sends as soon as there is something to send, and room for it. */
         READY,
-        /** A lane is reading the log, or mending it. */
+        /** A lane is reading the log, or repairing it. */
         READING,
         /** The log has been cut ahead of the stream. */
         STUCK,
@@ -395,7 +395,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
             }
             case LogRead.Damaged damage -> {
                 phase = Phase.READING;
-                logMaintenance.mend(damage, () -> {
+                logMaintenance.repair(damage, () -> {
                     endReading();
                     pump();
                 });

@@ -14,7 +14,7 @@ import tideline.log.LogExtent;
 import tideline.log.LogRead;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;

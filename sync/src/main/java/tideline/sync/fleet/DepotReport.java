@@ -14,7 +14,7 @@ import tideline.sync.wire.ReportChanges.Edition;
 import tideline.sync.wire.Sighting;
 
 /**
- * What one run of one depot says of itself and of each replica that it has met. Only that run changes it, so a sequence
+ * What one boot of one depot says of itself and of each replica that it has met. Only that boot changes it, so a sequence
  * number orders its editions, and each entry remembers the number at which it last changed.
  */
 final class DepotReport {
@@ -70,7 +70,7 @@ final class DepotReport {
         return inherited.values().stream().map(Numbered::value);
     }
 
-    /** The runs of the depots that it is linked to, and its own. */
+    /** The boots of the depots that it is linked to, and its own. */
     List<Long> linkedDepots() {
         if (linkedDepots == null) {
             linkedDepots = sightings()
@@ -108,7 +108,7 @@ final class DepotReport {
         trim();
     }
 
-    /** For the depot's own report: takes over what an earlier run knew, whose links ended with it. */
+    /** For the depot's own report: takes over what an earlier boot knew, whose links ended with it. */
     void inherit(DepotReport earlier) {
         sequence++;
         earlier.sightings()

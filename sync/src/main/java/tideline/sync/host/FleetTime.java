@@ -49,7 +49,7 @@ public final class FleetTime {
     private record Vote(long offsetMillis, long heardMillis) {}
 
     /**
-     * What a run of a depot has told a train.
+     * What a boot of a depot has told a train.
      *
      * @param settingMillis that time less the depot's own steady clock, which changes only if its wall clock is set
      */
@@ -66,7 +66,7 @@ public final class FleetTime {
     /** Null if nothing speaks for any clock but this one. The last stands while there is no link. */
     private @Nullable Reading reading;
 
-    /** The last two runs that agreed with this wall clock, so that one is left to speak against the other. */
+    /** The last two boots that agreed with this wall clock, so that one is left to speak against the other. */
     private final List<Witness> witnesses = new ArrayList<>();
 
     public FleetTime(Loop loop) {
@@ -92,7 +92,7 @@ public final class FleetTime {
     }
 
     /**
-     * On a train, with the time that this run of its depot goes by.
+     * On a train, with the time that this boot of its depot goes by.
      *
      * @param steadyLeadMillis how far its steady clock is ahead of the one here
      */
@@ -172,7 +172,7 @@ public final class FleetTime {
     }
 
     /**
-     * A run does not count against itself, since its clock may have been put right. And if it has drawn ahead without being
+     * A boot does not count against itself, since its clock may have been put right. And if it has drawn ahead without being
      * set, it is this machine that has stood still, which makes every witness seem to agree.
      */
     private boolean isOutvoted(Witness speaker) {

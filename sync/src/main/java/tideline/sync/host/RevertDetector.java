@@ -42,7 +42,7 @@ public final class RevertDetector {
     }
 
     /** At least once a second from the first call on. */
-    public synchronized void tick() {
+    public synchronized void onTimer() {
         review();
         isTicking = true;
     }
@@ -62,7 +62,7 @@ public final class RevertDetector {
                 || Math.abs(leadMillis - wallLeadMillis) > JUMP_MILLIS
                 || countsGapUntil(nowMillis)) {
             salt = hypervisor.entropy();
-            running.doubtRun();
+            running.doubtBoot();
         }
         generation = generationNow;
         disruptions = disruptionsNow;

@@ -67,7 +67,7 @@ final class DepotSearch {
         if (sought.isEmpty()) {
             return;
         }
-        List<String> reached = sought.stream().filter(memory.runs()::isInReach).toList();
+        List<String> reached = sought.stream().filter(memory.boots()::isInReach).toList();
         if (!reached.isEmpty()) {
             beforehand.run();
             sought.removeAll(reached);

@@ -63,7 +63,7 @@ public final class Handshake {
     private final Peer peer;
     private final Codec codec;
     private final MembershipExchange membership;
-    private final BooleanSupplier withholdsWord;
+    private final BooleanSupplier isMapIncomplete;
     private final @Nullable BooleanSupplier makeRoom;
     private Phase phase = new AwaitingHello();
     private @Nullable Hello hello;
@@ -74,13 +74,13 @@ public final class Handshake {
             Peer peer,
             Codec codec,
             MembershipExchange membership,
-            BooleanSupplier withholdsWord,
+            BooleanSupplier isMapIncomplete,
             @Nullable BooleanSupplier makeRoom) {
         this.env = env;
         this.peer = peer;
         this.codec = codec;
         this.membership = membership;
-        this.withholdsWord = withholdsWord;
+        this.isMapIncomplete = isMapIncomplete;
         this.makeRoom = makeRoom;
     }
 
@@ -166,7 +166,7 @@ public final class Handshake {
     }
 
     private MapAnnouncement sendMap(boolean peerNeedsSnapshot) {
-        var map = new MapAnnouncement(env.newest(), withholdsWord.getAsBoolean(), true, peerNeedsSnapshot);
+        var map = new MapAnnouncement(env.newest(), isMapIncomplete.getAsBoolean(), true, peerNeedsSnapshot);
         peer.send(map);
         return map;
     }

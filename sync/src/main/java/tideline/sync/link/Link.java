@@ -48,7 +48,7 @@ public final class Link implements Connection.Listener, Peer {
     /** Whoever keeps all of a replica's links. */
     public interface Owner {
         /** See {@link tideline.sync.wire.Message.MapAnnouncement#restoring}. */
-        boolean withholdsWord();
+        boolean isMapIncomplete();
 
         /** Whether this name has answered at one of the addresses that the operator gave. */
         boolean isNamedPeer(String name);
@@ -150,7 +150,7 @@ public final class Link implements Connection.Listener, Peer {
                 this,
                 codec,
                 membership,
-                owner::withholdsWord,
+                owner::isMapIncomplete,
                 address == null ? () -> owner.makeRoomFor(this) : null);
         gate = new PreviousReleaseGate(env, this, this::receive, this::refuse);
         openedMillis = env.nowMillis();

@@ -45,7 +45,7 @@ public final class NameChecks {
         return new Exchange(session);
     }
 
-    public void tick() {
+    public void onTimer() {
         if (!env.isDepot()) {
             return;
         }
@@ -106,12 +106,12 @@ public final class NameChecks {
         @Override
         @SuppressWarnings("ReferenceEquality") // the same list until it changes
         public void pump() {
-            // Until a depot is level, it may not know which others there are.
-            if (!isOwed || seen == unheard || !memory.own().isLevel()) {
+            // Until a depot is bootstrapped, it may not know which others there are.
+            if (!isOwed || seen == unheard || !memory.own().isBootstrapped()) {
                 return;
             }
             if (seen == null) {
-                NameChecks.this.tick();
+                NameChecks.this.onTimer();
             }
             seen = unheard;
             List<String> left = (told == null ? unheard : told)

@@ -5,7 +5,7 @@ import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.log.LogExtent;
 import tideline.sync.catchup.Outbound;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Message.HeldByDepots;
@@ -65,7 +65,7 @@ public final class NeighbourExchange {
     }
 
     /** For a link that is streaming. */
-    public void tick() {
+    public void onTimer() {
         if (peer.isNeighbour() && env.nowMillis() >= tellHeldMillis) {
             tellHeldMillis = env.nowMillis() + HELD_INTERVAL_MILLIS;
             peer.send(new HeldByDepots(confirmations.heldByDepots()));

@@ -30,7 +30,7 @@ public final class OwnAnnouncements {
     private final Peer peer;
     private final PeerAnnouncements heard;
     private final Outbound outbound;
-    private final BooleanSupplier withholdsWord;
+    private final BooleanSupplier isMapIncomplete;
     private @Nullable PeerStatus status;
     private long heartbeatMillis;
     private MapAnnouncement map;
@@ -57,13 +57,13 @@ public final class OwnAnnouncements {
             MapAnnouncement map,
             PeerAnnouncements heard,
             Outbound outbound,
-            BooleanSupplier withholdsWord) {
+            BooleanSupplier isMapIncomplete) {
         this.env = env;
         this.peer = peer;
         this.map = map;
         this.heard = heard;
         this.outbound = outbound;
-        this.withholdsWord = withholdsWord;
+        this.isMapIncomplete = isMapIncomplete;
         mapMillis = env.nowMillis();
     }
 
@@ -77,7 +77,7 @@ public final class OwnAnnouncements {
     }
 
     public void sendMap(boolean urgent) {
-        map = new MapAnnouncement(env.newest(), withholdsWord.getAsBoolean(), urgent, peerNeedsSnapshot());
+        map = new MapAnnouncement(env.newest(), isMapIncomplete.getAsBoolean(), urgent, peerNeedsSnapshot());
         mapMillis = env.nowMillis();
         positionBeforeMap = position;
         peer.send(map);
@@ -92,7 +92,7 @@ public final class OwnAnnouncements {
     }
 
     /** Whether the last map told the peer not to take it for all that there is to restore. */
-    public boolean isWordWithheld() {
+    public boolean saysMapIncomplete() {
         return map.restoring();
     }
 

@@ -42,7 +42,7 @@ final class ReclaimExchange {
         this.link = link;
     }
 
-    public void tick(Supplier<CausalContext> heldByPeer) {
+    public void onTimer(Supplier<CausalContext> heldByPeer) {
 
         if (link.role() == Role.DEPOT) {
             holdIfAdvancing();

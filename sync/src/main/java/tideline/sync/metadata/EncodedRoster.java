@@ -6,7 +6,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.FieldWriter;
 import tideline.sync.wire.Listing;
 
-/** The roster's part of the memo, which is made again only when the roster has changed. For one thread at a time. */
+/** The roster's part of the metadata, which is made again only when the roster has changed. For one thread at a time. */
 final class EncodedRoster {
     private @Nullable List<Listing> roster;
     private byte[] fields = {};

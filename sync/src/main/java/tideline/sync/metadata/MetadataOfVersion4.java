@@ -124,7 +124,7 @@ final class MetadataOfVersion4 {
         for (int left = in.count(1); left > 0; left--) {
             Claim kind = Claim.values()[(int) in.upTo(Claim.values().length - 1)];
             String holder = in.string();
-            // The holder's run.
+            // The holder's boot.
             in.fixedLong();
             String certificate = in.string();
             ClockMap writes = ClockMap.readFrom(in).where(head -> !head.equals(UpstreamLag.UNNAMED));

@@ -26,7 +26,7 @@ public final class MetadataSaver {
     private final Environment env;
     private final Supplier<ReplicaMetadata> current;
     private final LongSupplier revision;
-    private final MemoRoom room;
+    private final MetadataFile room;
 
     private @Nullable ReplicaMetadata saved;
     private long savedRevision;
@@ -37,7 +37,7 @@ public final class MetadataSaver {
 
     private boolean failed;
 
-    /** Each run saves at least once, since that makes its {@link MemoRoom} anew. */
+    /** Each boot saves at least once, since that makes its {@link MetadataFile} anew. */
     private boolean wantsRoom = true;
 
     /** @param revision of the gaps, which starts at 0 */
@@ -48,7 +48,7 @@ public final class MetadataSaver {
             LongSupplier revision) {
         this.revision = revision;
         this.env = env;
-        this.room = new MemoRoom(env.storage().disk());
+        this.room = new MetadataFile(env.storage().disk());
 
         this.saved = saved;
         this.current = current;

@@ -1,4 +1,4 @@
 /**
- * The little that a replica remembers besides its writes: its fleet, its fellow depots, and whether it is restoring.
+ * The little that a replica remembers besides its writes: its fleet, its peer depots, and whether it is restoring.
  */
 package tideline.sync.metadata;

@@ -8,7 +8,7 @@ import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
 import tideline.sync.host.FeatureLevel;
 import tideline.sync.host.Storage;
-import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.MetadataFile;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.roster.Roster;
@@ -42,17 +42,17 @@ public final class RestoredLevel implements Migration {
     }
 
     /**
-     * For a depot whose backup an earlier build made, or that has lost its outbox. It had raised the level if it was level
+     * For a depot whose backup an earlier build made, or that has lost its outbox. It had raised the level if it was bootstrapped
      * itself, and its roster had every writer and showed that every member supports that level.
      */
     private static Optional<Long> levelInRoster(Storage storage, ReplicaSettings settings) {
         if (storage.outbox().root().get(FeatureLevel.KEY) != null
-                || !(Memo.load(storage.disk()) instanceof ReplicaMetadata saved)) {
+                || !(MetadataFile.load(storage.disk()) instanceof ReplicaMetadata saved)) {
             return Optional.empty();
         }
         var roster = new Roster(saved.state().roster());
         boolean knewAllMembers =
-                roster.disksOf(settings.name()).stream().anyMatch(own -> own.isDepot() && own.isLevel())
+                roster.disksOf(settings.name()).stream().anyMatch(own -> own.isDepot() && own.isBootstrapped())
                         && storage.lineage().writers().stream().allMatch(roster::knows);
         long supported = roster.all().stream()
                 .flatMap(listing -> listing.current().stream())

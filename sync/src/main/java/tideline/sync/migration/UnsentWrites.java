@@ -1,7 +1,7 @@
 package tideline.sync.migration;
 
 import java.util.Map;
-import tideline.sync.commit.OutboxRebuild;
+import tideline.sync.custody.OutboxRebuild;
 import tideline.sync.host.Storage;
 import tideline.sync.model.ReplicaSettings;
 

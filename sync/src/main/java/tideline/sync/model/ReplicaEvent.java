@@ -97,7 +97,7 @@ public sealed interface ReplicaEvent {
     record ParcelsRescued(long freed, long reissued, long left) implements ReplicaEvent {}
 
     /** One copy of a file lacked something that the other had. A crash in the middle of a commit does that too. */
-    record OutboxMended(String file) implements ReplicaEvent {}
+    record OutboxRepaired(String file) implements ReplicaEvent {}
 
     /** @param rewritten false if there was no room to */
     record LineageDamaged(boolean rewritten) implements ReplicaEvent {}
@@ -182,7 +182,7 @@ public sealed interface ReplicaEvent {
             case ParcelsRescued(var freed, var reissued, var left) ->
                 "of the parked writes, %d go on without what they followed, %d have lost their tags, and %d of other writers still wait"
                         .formatted(freed, reissued, left);
-            case OutboxMended(var file) ->
+            case OutboxRepaired(var file) ->
                 "outbox/%s is mended from its other copy; unless the replica has just crashed, check the disk"
                         .formatted(file);
             case LineageDamaged(var rewritten) ->

@@ -6,7 +6,7 @@ import java.util.Locale;
 public enum ReplicaState {
     /** Its disk was empty, old or damaged, and it may still lack writes that it once held. */
     RESTORING,
-    /** It has peers or fellows, and no link to a depot; or it is a train at such a depot. */
+    /** It has peers or peer depots, and no link to a depot; or it is a train at such a depot. */
     OFFLINE,
     /** It lacks writes that it should have by now, or streams from a depot that does. */
     CATCHING_UP,

@@ -13,7 +13,7 @@ public final class RunningClock {
     private static final int MOST_REMEMBERED = 64;
 
     /** The latest clocks of this process, since the last sign of a revert, oldest first. */
-    private final SequencedSet<Long> ofThisRun = new LinkedHashSet<>();
+    private final SequencedSet<Long> ofThisBoot = new LinkedHashSet<>();
 
     private long id;
     private long usedTick;
@@ -40,10 +40,10 @@ public final class RunningClock {
         isSpent |= held.covers(id, usedTick + 1);
     }
 
-    /** For a machine that may have been reverted, so that others may know more of this run than the process does. */
-    public synchronized void doubtRun() {
+    /** For a machine that may have been reverted, so that others may know more of this boot than the process does. */
+    public synchronized void doubtBoot() {
         isSpent = true;
-        ofThisRun.clear();
+        ofThisBoot.clear();
     }
 
     /**
@@ -57,8 +57,8 @@ public final class RunningClock {
     }
 
     /** If so, this process has seen all that was done under it, unless the machine was reverted with no sign at all. */
-    public synchronized boolean isOfThisRun(long clock) {
-        return ofThisRun.contains(clock);
+    public synchronized boolean isOfThisBoot(long clock) {
+        return ofThisBoot.contains(clock);
     }
 
     public synchronized boolean isSpent() {
@@ -69,9 +69,9 @@ public final class RunningClock {
         id = newId;
         usedTick = 0;
         isSpent = false;
-        ofThisRun.add(newId);
-        if (ofThisRun.size() > MOST_REMEMBERED) {
-            ofThisRun.removeFirst();
+        ofThisBoot.add(newId);
+        if (ofThisBoot.size() > MOST_REMEMBERED) {
+            ofThisBoot.removeFirst();
         }
     }
 }

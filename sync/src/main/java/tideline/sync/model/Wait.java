@@ -28,14 +28,14 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         }
     }
 
-    public static Wait forLevelDepot() {
+    public static Wait forBootstrappedDepot() {
         return new Wait(
                 Reason.SOUND_REPLICA,
                 null,
                 "its disk may lack writes, so it must catch up from a depot that has done so");
     }
 
-    public static Wait forLevelNeighbour() {
+    public static Wait forBootstrappedNeighbour() {
         return new Wait(
                 Reason.SOUND_REPLICA,
                 null,
@@ -102,7 +102,7 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(Reason.BACKLOG, holder, "it is catching up with " + holder);
     }
 
-    public static Wait forLevelReplica() {
+    public static Wait forBootstrappedReplica() {
         return new Wait(
                 Reason.SOUND_REPLICA,
                 null,

@@ -1,6 +1,6 @@
 package tideline.sync.parcel;
 
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.link.LinkFeature;
 import tideline.sync.link.LinkFeatureFactory;
@@ -44,7 +44,7 @@ public final class ParcelExchange implements LinkFeature {
         switch (news) {
             case ParcelMessage.Unsettled unsettled -> session.inbound().on(unsettled);
             case ParcelMessage.Offer offer -> receiver.on(offer);
-            case ParcelMessage.Receipt receipt -> sender.on(receipt);
+            case ParcelMessage.ParcelAck ack -> sender.on(ack);
         }
         return true;
     }

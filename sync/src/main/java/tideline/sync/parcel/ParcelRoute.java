@@ -3,12 +3,12 @@ package tideline.sync.parcel;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.trust.SignatureExchange;
-import tideline.sync.wire.ParcelMessage.Receipt;
+import tideline.sync.wire.ParcelMessage.ParcelAck;
 
 /**
  * Which unsettled writes are offered on one link, and which the peer wants. Parcels follow the streams, so that each
@@ -63,7 +63,7 @@ record ParcelRoute(
         }
     }
 
-    /** A train has no parcels of these. It names those that the peer holds, since only a receipt says what is settled. */
+    /** A train has no parcels of these. It names those that the peer holds, since only an ack says what is settled. */
     private ClockMap unprovenToAskAbout() {
         return !env.isDepot() && takesPeersWord() ? confirmations.unsettled().unproven() : ClockMap.EMPTY;
     }
@@ -88,18 +88,18 @@ record ParcelRoute(
     }
 
     /** A depot takes only another depot's word. */
-    void noteSettled(Receipt receipt) {
+    void noteSettled(ParcelAck ack) {
         if (takesPeersWord()) {
-            confirmations.settle(env.causalContext(receipt.settled()));
+            confirmations.settle(env.causalContext(ack.settled()));
         } else if (!env.isDepot()) {
             // A depot may hold other writes under this train's tags, which only their own link can show.
-            ClockMap own = confirmations.ownPartOf(receipt.settled());
-            ClockMap others = receipt.settled().notPlainlyIn(own);
+            ClockMap own = confirmations.ownPartOf(ack.settled());
+            ClockMap others = ack.settled().notPlainlyIn(own);
             confirmations.settle(
                     env.causalContext(others.union(own.meet(env.causalContext(confirmations.confirmed())))));
         }
         if (env.isDepot() && session.isDepot()) {
-            confirmations.noteLoggedByPeerDepot(env.causalContext(receipt.logged()));
+            confirmations.noteLoggedByPeerDepot(env.causalContext(ack.logged()));
         }
     }
 }

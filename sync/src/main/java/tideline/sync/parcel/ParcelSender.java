@@ -6,7 +6,7 @@ import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.custody.ParcelSeal;
 import tideline.sync.custody.PeerCustody;
 import tideline.sync.custody.UnsettledWrites;
@@ -15,12 +15,12 @@ import tideline.sync.host.Lane;
 import tideline.sync.link.Session;
 import tideline.sync.parcel.ParcelPacker.Packed;
 import tideline.sync.wire.ParcelMessage.Offer;
-import tideline.sync.wire.ParcelMessage.Receipt;
+import tideline.sync.wire.ParcelMessage.ParcelAck;
 import tideline.sync.wire.Peer;
 
 /**
  * Offers one peer the unsettled writes that this replica keeps, and sends the parcels that it lacks and wants. The
- * receipts also say which are settled, so an offer is repeated for as long as any are not.
+ * acks also say which are settled, so an offer is repeated for as long as any are not.
  *
  * <p>Under TLS, the parcels of a train's first offer go ahead of its stream. The peer could not log the stream without them,
  * and the stream would otherwise take the whole of each short stay.
@@ -29,7 +29,7 @@ import tideline.sync.wire.Peer;
  * Ready   -> Offered   an offer is due, and there is no parcel to send
  * Ready   -> Packing   the peer lacks parcels that it wants
  * Packing -> Offered   they have been read from the outbox
- * Offered -> Ready     the receipt has come</pre>
+ * Offered -> Ready     the ack has come</pre>
  */
 final class ParcelSender {
     private static final long INTERVAL_MILLIS = 1_000;
@@ -39,7 +39,7 @@ final class ParcelSender {
 
     private static final long LONGEST_INTERVAL_MILLIS = 10_000;
 
-    /** Offers grow while their receipts take less than this beyond the round trip, so that no heartbeat waits long behind one. */
+    /** Offers grow while their acks take less than this beyond the round trip, so that no heartbeat waits long behind one. */
     private static final long PROMPT_MILLIS = 500;
 
     private static final int LEAST_SHARE_OF_A_READ = 64;
@@ -66,14 +66,14 @@ final class ParcelSender {
     private final long leastBytes;
     private Phase phase = new Ready();
 
-    /** What the peer last heard of. Only a receipt for those shows what it lacks, so no parcel goes with the first offer. */
+    /** What the peer last heard of. Only an ack for those shows what it lacks, so no parcel goes with the first offer. */
     private TickSet offered = new TickSet();
 
-    private boolean hasReceipt;
+    private boolean hasAck;
     private boolean wantsAll;
     private long offerBytes;
 
-    /** The least time that a receipt has taken. The first offer has no parcels, and so measures the link alone. */
+    /** The least time that an ack has taken. The first offer has no parcels, and so measures the link alone. */
     private long roundTripMillis = Long.MAX_VALUE;
 
     private ClockMap base = ClockMap.EMPTY;
@@ -132,7 +132,7 @@ final class ParcelSender {
         seenRevision = revision;
         TickSet writes = route.writesToOffer();
         TickSet wanted = wantedAmong(writes);
-        if (!wanted.isEmpty() && hasReceipt && env.nowMillis() >= restUntilMillis) {
+        if (!wanted.isEmpty() && hasAck && env.nowMillis() >= restUntilMillis) {
             pack(wanted);
         } else if (isDue || !wanted.minus(offered).isEmpty()) {
             offer(writes, List.of(), base);
@@ -146,15 +146,15 @@ final class ParcelSender {
         }
     }
 
-    void on(Receipt receipt) {
+    void on(ParcelAck ack) {
         if (!(phase instanceof Offered last)) {
             throw new MalformedException("a receipt for no offer");
         }
         phase = new Ready();
-        hasReceipt = true;
-        wantsAll = receipt.wantsAll();
+        hasAck = true;
+        wantsAll = ack.wantsAll();
         seenRevision = -1;
-        if (receipt.isDeclined()) {
+        if (ack.isDeclined()) {
             restUntilMillis = env.nowMillis() + INTERVAL_MILLIS;
             position = 0;
         } else {
@@ -165,15 +165,15 @@ final class ParcelSender {
         if (last.hasParcels()) {
             offerBytes = tookMillis - roundTripMillis < PROMPT_MILLIS ? 2 * offerBytes : offerBytes / 2;
         }
-        offerBytes = Math.clamp(offerBytes, leastBytes, Math.max(leastBytes, receipt.creditBytes()));
-        TickSet kept = receipt.kept().within(last.writes());
+        offerBytes = Math.clamp(offerBytes, leastBytes, Math.max(leastBytes, ack.creditBytes()));
+        TickSet kept = ack.kept().within(last.writes());
         custody.noteKept(kept);
-        custody.waiveParcels(session.isDepot() && receipt.waivesParcels());
+        custody.waiveParcels(session.isDepot() && ack.waivesParcels());
         custody.noteLacking(last.writes().minus(kept));
-        if (last.hasParcels() && !receipt.isDeclined()) {
+        if (last.hasParcels() && !ack.isDeclined()) {
             passOver(lastSent.minus(kept));
         }
-        boolean isGoingWell = wantsAll && !receipt.isDeclined() && passedOver.isEmpty();
+        boolean isGoingWell = wantsAll && !ack.isDeclined() && passedOver.isEmpty();
         sendAheadOfStream(isGoingWell ? sendableAmong(aheadOfStream.within(last.writes())) : new TickSet());
         if (!passedOver.isEmpty()
                 && (position >= env.outbox().end() || wantedAmong(last.writes()).isEmpty())) {
@@ -182,7 +182,7 @@ final class ParcelSender {
             restUntilMillis = env.nowMillis() + INTERVAL_MILLIS;
         }
         confirmations.noteKept(peer, custody.kept());
-        route.noteSettled(receipt);
+        route.noteSettled(ack);
         env.changed();
     }
 
@@ -263,7 +263,7 @@ final class ParcelSender {
             ClockMap own = confirmations.ownPartOf(packed.writes().lastTags());
             confirmations.noteSent(
                     peer,
-                    own.where(last -> logged.covers(last) || env.runningClock().isOfThisRun(last.clock())));
+                    own.where(last -> logged.covers(last) || env.runningClock().isOfThisBoot(last.clock())));
             env.counters().writesSent += packed.writes().writeCount();
             TickSet writes = route.writesToOffer();
             writes.add(packed.writes());
@@ -282,7 +282,7 @@ final class ParcelSender {
         }
         seenRevision = -1;
         if (env.nowMillis() >= offerMillis) {
-            // However long the search takes, the receipts must go on saying what is settled and what is still wanted.
+            // However long the search takes, the acks must go on saying what is settled and what is still wanted.
             offer(route.writesToOffer(), List.of(), base);
         }
         pump();
@@ -293,7 +293,7 @@ final class ParcelSender {
                 INTERVAL_MILLIS + MILLIS_FOR_A_SPAN * writes.spans().size();
         offerMillis = env.nowMillis() + Math.min(intervalMillis, LONGEST_INTERVAL_MILLIS);
         if (!writes.isEmpty() || !offered.isEmpty()) {
-            if (!hasReceipt && !env.isDepot() && env.signatures() != null) {
+            if (!hasAck && !env.isDepot() && env.signatures() != null) {
                 sendAheadOfStream(writes);
             }
             offered = writes;

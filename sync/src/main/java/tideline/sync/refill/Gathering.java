@@ -74,7 +74,7 @@ final class Gathering {
         phase = asker != null
                         && !asker.mayBeUnableToServe()
                         && (setAside.holdWaitingWrites()
-                                || (env.isDepot() && asker.state().withholdsWord()))
+                                || (env.isDepot() && asker.state().isMapIncomplete()))
                 ? new Refilling(asker.heard().announcement().newest(), env.nowMillis())
                 : new Asking();
     }

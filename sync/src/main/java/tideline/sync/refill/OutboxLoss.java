@@ -2,11 +2,11 @@ package tideline.sync.refill;
 
 import tideline.base.disk.Disk;
 import tideline.log.outbox.Outbox;
-import tideline.sync.commit.OutboxRebuild;
+import tideline.sync.custody.OutboxRebuild;
 import tideline.sync.custody.UnprovenWrites;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Storage;
-import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.MetadataFile;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ReplicaSettings;
 
@@ -26,7 +26,7 @@ public final class OutboxLoss {
         UnprovenWrites.noteOutboxLost(storage);
         Disk disk = storage.disk();
         if (!storage.salvage().stream().allMatch(log -> log.isAbandoned() || log.isAccountedFor())
-                && Memo.load(disk) instanceof ReplicaMetadata saved
+                && MetadataFile.load(disk) instanceof ReplicaMetadata saved
                 && !DiskRoom.suffices(() -> saved.forNewLog().save(disk))) {
             // A replica that has no metadata is taken for old too.
             disk.delete(ReplicaMetadata.FILE);

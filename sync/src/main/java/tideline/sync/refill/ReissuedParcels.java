@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import tideline.clock.CausalContext;
 import tideline.clock.TickSet;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.link.Session;
@@ -29,7 +29,7 @@ public final class ReissuedParcels {
         reviewMillis = env.nowMillis();
     }
 
-    public void tick(Supplier<List<Session>> linked) {
+    public void onTimer(Supplier<List<Session>> linked) {
         if (env.nowMillis() < reviewMillis || confirmations.parked().isEmpty()) {
             return;
         }

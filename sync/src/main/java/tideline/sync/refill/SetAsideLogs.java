@@ -15,10 +15,10 @@ import tideline.clock.TickSet;
 import tideline.log.SalvagedLog;
 import tideline.log.SalvagedLog.Chore;
 import tideline.record.block.Block;
-import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
-import tideline.sync.commit.LostWrites;
 import tideline.sync.commit.RemoteBatch;
+import tideline.sync.custody.Confirmations;
+import tideline.sync.custody.LostWrites;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -158,7 +158,7 @@ public final class SetAsideLogs {
     }
 
     /** @param holdersOf what those peers hold that can replace some writes, if the room that they take here is wanted */
-    public void tick(Function<ClockMap, List<CausalContext>> holdersOf) {
+    public void onTimer(Function<ClockMap, List<CausalContext>> holdersOf) {
         if (isReading || survey.isSpent) {
             return;
         }
@@ -243,7 +243,7 @@ public final class SetAsideLogs {
             }
             isPlacing = false;
             placedMillis = env.nowMillis();
-            tick(_ -> List.of());
+            onTimer(_ -> List.of());
         }));
     }
 }

@@ -6,13 +6,13 @@ import tideline.log.Log;
 import tideline.log.LogRead;
 import tideline.log.Retention;
 import tideline.record.block.Block;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 
-/** Keeps the log in bounds: truncates it, flushes the store so that it may be truncated, repacks and mends it. */
+/** Keeps the log in bounds: truncates it, flushes the store so that it may be truncated, repacks and repairs it. */
 public final class LogMaintenance {
     private static final long READ_AGAIN_MILLIS = 60_000;
 
@@ -31,7 +31,7 @@ public final class LogMaintenance {
     private final Environment env;
     private final LogLeases leases;
     private final Confirmations confirmations;
-    private boolean hasFellowDepots;
+    private boolean hasPeerDepots;
 
     /** The log is to be cut through this position, however young it is, or -1. */
     private long cutThrough = -1;
@@ -56,8 +56,8 @@ public final class LogMaintenance {
      * What no other depot has is kept for twice the retention, if there is room. When it is gone, one depot's outage
      * ends in a snapshot for every other depot, and then for all their trains.
      */
-    public void expectFellowDepots(boolean expected) {
-        hasFellowDepots = expected;
+    public void expectPeerDepots(boolean expected) {
+        hasPeerDepots = expected;
     }
 
     /** Treats all that was logged before the first call as past its retention. Returns whether that has left the log. */
@@ -75,7 +75,7 @@ public final class LogMaintenance {
     }
 
     /** @param holdsSnapshots whether those that are kept for peers have yet to be deleted */
-    public void tick(boolean needsRoom, boolean holdsSnapshots) {
+    public void onTimer(boolean needsRoom, boolean holdsSnapshots) {
         boolean diskIsFull = isLastResort(needsRoom, holdsSnapshots);
         long wallMillis = env.steadyWallMillis();
         // A lease for an absent peer must not keep a store in use that is known to be wrong.
@@ -85,7 +85,7 @@ public final class LogMaintenance {
         long cutMillis = wallMillis + (log.extent().start() < cutThrough ? retentionMillis : 0);
         var overrun = new Retention.Overrun(leases.leasedAfterSnapshotsFrom(), usableBytes / OVERRUN_ONE_IN);
         log.truncate(cutMillis, new Retention(this::mayEverDrop, this::mayDropByAge, leasedFrom, diskIsFull, overrun));
-        if (hasFellowDepots) {
+        if (hasPeerDepots) {
             long retentionAgoMillis = wallMillis - retentionMillis;
             log.truncate(retentionAgoMillis, new Retention(this::mayEverDrop, _ -> true, leasedFrom, false, overrun));
         }
@@ -110,7 +110,7 @@ public final class LogMaintenance {
      *
      * @param then runs once a stream will no longer meet the damage
      */
-    public void mend(LogRead.Damaged damage, Runnable then) {
+    public void repair(LogRead.Damaged damage, Runnable then) {
         env.loop().offload(Lane.UPKEEP, () -> env.log().repair(damage), repaired -> {
             onDamage(damage.through(), repaired);
             then.run();
@@ -125,7 +125,7 @@ public final class LogMaintenance {
     }
 
     /** @param then is told whether the lineage's file could be written again */
-    public void mendLineage(Consumer<Boolean> then) {
+    public void repairLineage(Consumer<Boolean> then) {
         env.loop().offload(Lane.COMMIT, env.log()::rewriteLineage, then);
     }
 
@@ -161,7 +161,7 @@ public final class LogMaintenance {
     }
 
     private boolean mayDropByAge(ClockMap segmentEnd) {
-        return hasFellowDepots
+        return hasPeerDepots
                 ? env.causalContext(confirmations.heldByDepots()).covers(segmentEnd)
                 : confirmations.isBeyondDoubt(segmentEnd);
     }

@@ -102,12 +102,12 @@ public final class Reclaimer {
     }
 
     /**
-     * Gives a fellow the holds that are news to it, since the transfer may go on there.
+     * Gives a peer depot the holds that are news to it, since the transfer may go on there.
      *
      * @param told what the last call for that link returned, or 0
      */
-    public long passHoldsOn(long told, Consumer<HoldReclaiming> fellow) {
-        checkpoints.holds().since(told, runningMillis(), afterMillis).forEach(fellow);
+    public long passHoldsOn(long told, Consumer<HoldReclaiming> peerDepot) {
+        checkpoints.holds().since(told, runningMillis(), afterMillis).forEach(peerDepot);
         return checkpoints.holds().revision();
     }
 
@@ -124,7 +124,7 @@ public final class Reclaimer {
      * @param mayMove false while a transfer is staged, which has been rid only of the entries that were held at its start
      * @param isSendingSnapshot if this passed the map at which that transfer began, its receiver might have to start again
      */
-    public void tick(boolean mayMove, boolean isSendingSnapshot) {
+    public void onTimer(boolean mayMove, boolean isSendingSnapshot) {
         if (!isOn()) {
             return;
         }

@@ -19,9 +19,9 @@ import tideline.sync.wire.Member;
  * <pre>
  * from             to               when
  * (an empty disk)  JOINING
- * JOINING          RESTORED         it becomes level
- * CALLING          LEVEL_CALLING    it becomes level
- * LEVEL_CALLING    RESTORED         it holds every answer, or the name's earlier disks are retired
+ * JOINING          RESTORED         it becomes bootstrapped
+ * CALLING          BOOTSTRAPPED_CALLING    it becomes bootstrapped
+ * BOOTSTRAPPED_CALLING    RESTORED         it holds every answer, or the name's earlier disks are retired
  * JOINING          CALLING          the name turns out to have had another disk; this takes a new disk id
  * RESTORED         CALLING          the disk proves to be old; this takes a new disk id
  * any              CALLING          the hypervisor says that the machine has gone back; this takes a new disk id
@@ -32,7 +32,7 @@ public final class OwnEntry {
     private enum Stage {
         JOINING,
         CALLING,
-        LEVEL_CALLING,
+        BOOTSTRAPPED_CALLING,
         RESTORED
     }
 
@@ -40,16 +40,16 @@ public final class OwnEntry {
 
     private final Environment env;
     private final Roster roster;
-    private long run;
+    private long bootId;
     private final NavigableSet<String> contacts = new TreeSet<>();
     private final NavigableSet<String> metAddresses = new TreeSet<>();
 
     /** The certificates of the peers that have shown a restored disk to be old. Empty if the call has another cause. */
     private final NavigableSet<String> accusers = new TreeSet<>();
 
-    // Two live copies of one replica would outbid each other for ever, so each rival is outbid only once in a run.
+    // Two live copies of one replica would outbid each other for ever, so each rival is outbid only once in a boot.
     private final Set<Long> outbidDisks = new HashSet<>();
-    private final Set<Long> outbidRuns = new HashSet<>();
+    private final Set<Long> outbidBootIds = new HashSet<>();
     private boolean hasOutbidOwnDisk;
     private boolean hasCalled;
 
@@ -66,7 +66,7 @@ public final class OwnEntry {
 
     /**
      * @param saved null for a disk that is empty or may be old
-     * @param run this run's {@link tideline.sync.wire.Message.Hello#instance}
+     * @param bootId this boot's {@link tideline.sync.wire.Message.Hello#instance}
      */
     public OwnEntry(
             Environment env,
@@ -74,17 +74,17 @@ public final class OwnEntry {
             @Nullable Member saved,
             List<String> savedAccusers,
             long joiningId,
-            long run) {
+            long bootId) {
         this.env = env;
         this.roster = roster;
         this.joiningId = joiningId;
         vmGeneration = env.vmGeneration();
-        this.run = env.isDepot() ? run : 0;
+        this.bootId = env.isDepot() ? bootId : 0;
         disk = saved == null || saved.isStandIn() ? env.host().random().nextLong() : saved.disk();
         if (saved != null) {
             stage = saved.isCalling()
-                    ? saved.isLevel() ? Stage.LEVEL_CALLING : Stage.CALLING
-                    : saved.isLevel() ? Stage.RESTORED : Stage.JOINING;
+                    ? saved.isBootstrapped() ? Stage.BOOTSTRAPPED_CALLING : Stage.CALLING
+                    : saved.isBootstrapped() ? Stage.RESTORED : Stage.JOINING;
             generation = Math.max(1, saved.generation());
 
             certificate = saved.certificate();
@@ -112,8 +112,8 @@ public final class OwnEntry {
         return joiningId;
     }
 
-    public boolean isLevel() {
-        return stage == Stage.LEVEL_CALLING || stage == Stage.RESTORED;
+    public boolean isBootstrapped() {
+        return stage == Stage.BOOTSTRAPPED_CALLING || stage == Stage.RESTORED;
     }
 
     /** Whether it has yet to learn if its name has had another disk. */
@@ -122,7 +122,7 @@ public final class OwnEntry {
     }
 
     public boolean isCalling() {
-        return stage == Stage.CALLING || stage == Stage.LEVEL_CALLING;
+        return stage == Stage.CALLING || stage == Stage.BOOTSTRAPPED_CALLING;
     }
 
     public boolean isRestored() {
@@ -142,7 +142,7 @@ public final class OwnEntry {
         } else if (hasRival && isJoining()) {
             joiningId = disk;
             openCall();
-        } else if (stage == Stage.LEVEL_CALLING && !hasRival) {
+        } else if (stage == Stage.BOOTSTRAPPED_CALLING && !hasRival) {
             stage = Stage.RESTORED;
         }
         if (!accusers.isEmpty() && accusers.stream().allMatch(env.host().revocations()::isRevoked)) {
@@ -151,9 +151,9 @@ public final class OwnEntry {
         publish(false);
     }
 
-    public void becomeLevel() {
-        Invariant.require(!isLevel(), "a disk that is %s becomes level", stage);
-        stage = isCalling() ? Stage.LEVEL_CALLING : Stage.RESTORED;
+    public void becomeBootstrapped() {
+        Invariant.require(!isBootstrapped(), "a disk that is %s becomes level", stage);
+        stage = isCalling() ? Stage.BOOTSTRAPPED_CALLING : Stage.RESTORED;
         review();
     }
 
@@ -181,7 +181,7 @@ public final class OwnEntry {
             vmGeneration = present;
             env.reviewRunningClock();
             env.report(new ReplicaEvent.Reverted());
-            disownRun();
+            disownBoot();
             accusers.clear();
             openCall();
             publish(false);
@@ -193,9 +193,9 @@ public final class OwnEntry {
         return vmGeneration;
     }
 
-    /** For a machine that was reverted with its memory, and so may have lost writes that this very run announced. */
-    public void disownRun() {
-        run = 0;
+    /** For a machine that was reverted with its memory, and so may have lost writes that this very boot announced. */
+    public void disownBoot() {
+        bootId = 0;
     }
 
     /** For a name that has had another disk, though the roster does not say so. */
@@ -275,7 +275,7 @@ public final class OwnEntry {
 
     /** Had the news of the retirement come first, this disk would have kept that entry, and held no roll call. */
     private boolean isOwnFirstEntry(Member other) {
-        return other.disk() == joiningId && !other.isLevel() && !other.isCalling() && followsRetirement();
+        return other.disk() == joiningId && !other.isBootstrapped() && !other.isCalling() && followsRetirement();
     }
 
     /** A later edition of this disk at another stage may be from before a crash. A second one comes from a live copy. */
@@ -283,7 +283,7 @@ public final class OwnEntry {
         boolean isOutbid = !isRestored()
                 && roster.listingOf(env.name()).disk(disk).orElse(null) instanceof Member listed
                 && listed.sequence() > entry.sequence()
-                && (listed.isLevel() != isLevel() || listed.isCalling() != isCalling());
+                && (listed.isBootstrapped() != isBootstrapped() || listed.isCalling() != isCalling());
         boolean isRepeated = isOutbid && hasOutbidOwnDisk;
         hasOutbidOwnDisk ^= isOutbid;
         return isRepeated;
@@ -318,7 +318,7 @@ public final class OwnEntry {
         }
         if (isChanged || listed == null || listing.isRetired(listed) || !says(listed)) {
             long earlier = Math.max(entry.sequence(), listing.sequence());
-            entry = describe(0).after(Math.max(earlier, env.loop().wallMillis()), run);
+            entry = describe(0).after(Math.max(earlier, env.loop().wallMillis()), bootId);
             roster.merge(Listing.of(env.name(), entry));
             env.changed();
         } else {
@@ -327,10 +327,10 @@ public final class OwnEntry {
     }
 
     private boolean says(Member listed) {
-        return (listed.run() == run || !outbidRuns.add(listed.run()))
+        return (listed.bootId() == bootId || !outbidBootIds.add(listed.bootId()))
                 && listed.role() == env.settings().role()
                 && listed.generation() >= generation
-                && listed.isLevel() == isLevel()
+                && listed.isBootstrapped() == isBootstrapped()
                 && listed.isCalling() == isCalling()
                 && (listed.mayMeetAny() || !mayMeetAny())
                 && (listed.hasNeighbours() || !env.settings().hasNeighbours())
@@ -348,10 +348,10 @@ public final class OwnEntry {
                 disk,
                 generation,
                 sequence,
-                run,
-                isLevel(),
+                bootId,
+                isBootstrapped(),
                 isCalling(),
-                env.isDepot() && !isLevel() && !hasHeardFromPeers,
+                env.isDepot() && !isBootstrapped() && !hasHeardFromPeers,
                 featureLevel,
                 certificate,
                 List.copyOf(contacts),

@@ -20,9 +20,9 @@ public final class PeerDepots {
     private List<String> names = List.of();
     private long revisionSeen;
     private List<String> linked = List.of();
-    private List<Long> linkedRuns = List.of();
+    private List<Long> linkedBootIds = List.of();
     private List<String> heard = List.of();
-    private List<Long> heardRuns = List.of();
+    private List<Long> heardBootIds = List.of();
     private Set<String> reported = Set.of();
     private List<String> revoked;
 
@@ -69,8 +69,8 @@ public final class PeerDepots {
         return linked;
     }
 
-    public List<Long> linkedRuns() {
-        return linkedRuns;
+    public List<Long> linkedBootIds() {
+        return linkedBootIds;
     }
 
     /** Those that are linked and are not silent. */
@@ -78,9 +78,9 @@ public final class PeerDepots {
         return heard;
     }
 
-    /** The runs of those depots. */
-    public List<Long> heardRuns() {
-        return heardRuns;
+    /** The boots of those depots. */
+    public List<Long> heardBootIds() {
+        return heardBootIds;
     }
 
     /** Those to which no chain of links leads. */
@@ -98,17 +98,17 @@ public final class PeerDepots {
         return outOfReach().isEmpty();
     }
 
-    public void noteLinks(List<String> names, List<Long> runs) {
+    public void noteLinks(List<String> names, List<Long> boots) {
         if (!names.equals(linked)) {
             linked = names;
             outOfReach = null;
         }
-        linkedRuns = runs.equals(linkedRuns) ? linkedRuns : runs;
+        linkedBootIds = boots.equals(linkedBootIds) ? linkedBootIds : boots;
     }
 
-    public void noteHeard(List<String> names, List<Long> runs) {
+    public void noteHeard(List<String> names, List<Long> boots) {
         heard = names.equals(heard) ? heard : names;
-        heardRuns = runs.equals(heardRuns) ? heardRuns : runs;
+        heardBootIds = boots.equals(heardBootIds) ? heardBootIds : boots;
     }
 
     /**
@@ -117,7 +117,7 @@ public final class PeerDepots {
      * @param inReach as the view of the fleet has them
      * @return the depots that have been revoked since the last call
      */
-    public List<String> tick(Collection<String> inReach) {
+    public List<String> onTimer(Collection<String> inReach) {
         reported = Set.copyOf(inReach);
         outOfReach = null;
         List<String> before = revoked;
@@ -129,7 +129,7 @@ public final class PeerDepots {
         return hasUnnamed;
     }
 
-    /** For when a level depot has told of the others, or an operator says that there are none. */
+    /** For when a bootstrapped depot has told of the others, or an operator says that there are none. */
     public void forgetUnnamed() {
         hasUnnamed = false;
         refresh();

@@ -39,13 +39,13 @@ public final class RollCalls {
 
     /** Answers that are taken once these writes are readable. An offer outlives its link, as the writes may. */
     private static final class Offer {
-        final long run;
+        final long bootId;
         final Set<Answer> answers;
         final ClockMap writes;
         int firstUnreadable;
 
-        Offer(long run, List<Answer> answers, ClockMap writes) {
-            this.run = run;
+        Offer(long bootId, List<Answer> answers, ClockMap writes) {
+            this.bootId = bootId;
             this.answers = new LinkedHashSet<>(answers);
             this.writes = writes;
         }
@@ -86,19 +86,20 @@ public final class RollCalls {
         }
     }
 
-    /** @param run the peer's process, since clones share a name */
-    public void offer(String peer, long run, Answers offered) {
+    /** @param bootId the peer's process, since clones share a name */
+    public void offer(String peer, long bootId, Answers offered) {
         Set<Long> open = openCalls();
         List<Answer> fresh = offered.answers().stream()
                 .filter(answer -> open.contains(answer.call()) && !taken.contains(answer))
                 .toList();
-        var offer = new Offer(run, fresh, offered.writes());
+        var offer = new Offer(bootId, fresh, offered.writes());
         if (!fresh.isEmpty() && !takeIfHeld(offer)) {
             Deque<Offer> waiting = offers.computeIfAbsent(peer, _ -> new ArrayDeque<>());
-            List<Offer> ofRun = waiting.stream().filter(each -> each.run == run).toList();
-            if (ofRun.size() == MOST_OFFERS_A_RUN || waiting.size() == MOST_OFFERS_A_PEER) {
-                // A run's later map covers its earlier ones.
-                Offer covered = ofRun.isEmpty() ? waiting.getLast() : ofRun.getLast();
+            List<Offer> ofBoot =
+                    waiting.stream().filter(each -> each.bootId == bootId).toList();
+            if (ofBoot.size() == MOST_OFFERS_A_RUN || waiting.size() == MOST_OFFERS_A_PEER) {
+                // A boot's later map covers its earlier ones.
+                Offer covered = ofBoot.isEmpty() ? waiting.getLast() : ofBoot.getLast();
                 waiting.remove(covered);
                 covered.answers.stream()
                         .limit(Answers.MOST_ANSWERS - fresh.size())
@@ -114,7 +115,7 @@ public final class RollCalls {
      */
     public void answerAs(String name, Member self) {
         for (Listing caller : roster.calling()) {
-            if ((self.isLevel() || self.isCalling())
+            if ((self.isBootstrapped() || self.isCalling())
                     && !caller.name().equals(name)
                     && (isAsked(caller, roster.listingOf(name)) || (self.hasNeighbours() && !isDepotIn(caller)))) {
                 callsOf(caller).forEach(call -> take(new Answer(call, self.disk(), !self.isCalling())));
@@ -123,7 +124,7 @@ public final class RollCalls {
     }
 
     /** Takes the offers whose writes have come, and forgets the calls that have closed. */
-    public void tick(Predicate<String> isLinked) {
+    public void onTimer(Predicate<String> isLinked) {
         Set<Long> open = openCalls();
         numbered.values().removeIf(answer -> !open.contains(answer.call()));
         taken.removeIf(answer -> !open.contains(answer.call()));
@@ -191,9 +192,9 @@ public final class RollCalls {
         }
     }
 
-    /** A disk that died before it was level may seem the latest, if its successor never heard of it and has a slow clock. */
+    /** A disk that died before it was bootstrapped may seem the latest, if its successor never heard of it and has a slow clock. */
     private boolean hasSuccessorAnswered(String name, Member latest, long call) {
-        return !latest.isLevel()
+        return !latest.isBootstrapped()
                 && roster.disksOf(name).stream()
                         .anyMatch(disk -> disk.generation() >= latest.generation()
                                 && taken.contains(new Answer(call, disk.disk(), true)));

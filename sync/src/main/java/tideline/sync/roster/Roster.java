@@ -152,7 +152,7 @@ public final class Roster {
         merge(new Listing(name, List.of(), Math.min(Member.MOST, sequence)));
     }
 
-    /** Makes a new edition of the holder's entry that belongs to no run, and so ends this target on every replica. */
+    /** Makes a new edition of the holder's entry that belongs to no boot, and so ends this target on every replica. */
     public void supersede(Target target) {
         Listing listing = listingOf(target.holder());
         long earlier = Math.max(listing.sequence(), target.sequence());

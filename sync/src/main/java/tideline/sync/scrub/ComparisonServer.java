@@ -48,7 +48,7 @@ final class ComparisonServer {
         answered.remove(gone);
     }
 
-    void tick() {
+    void onTimer() {
         if (reading || waiting.isEmpty()) {
             return;
         }

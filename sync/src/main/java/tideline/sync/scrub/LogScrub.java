@@ -63,7 +63,7 @@ final class LogScrub {
         lastSegment = 0;
         env.offloadOptional(Lane.UPKEEP, "scrubbing", env.log()::isLineageSound, sound -> {
             if (!sound.orElse(true)) {
-                logMaintenance.mendLineage(this::onLineageRewritten);
+                logMaintenance.repairLineage(this::onLineageRewritten);
             }
         });
         return throttle.pauseBytes();

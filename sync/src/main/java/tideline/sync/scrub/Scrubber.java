@@ -85,11 +85,11 @@ public final class Scrubber {
         }
     }
 
-    public void tick(ReplicaState state, Peers peers) {
-        replacement.tick(peers::all, peers::holdCutoff);
-        check.tick();
+    public void onTimer(ReplicaState state, Peers peers) {
+        replacement.onTimer(peers::all, peers::holdCutoff);
+        check.onTimer();
         if (!env.storeHealth().isLasting() && !isCatchingUp(state)) {
-            server.tick();
+            server.onTimer();
         }
     }
 

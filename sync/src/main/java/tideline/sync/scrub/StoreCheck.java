@@ -53,7 +53,7 @@ final class StoreCheck {
         linked.remove(gone);
     }
 
-    void tick() {
+    void onTimer() {
         if (byName.isEmpty()) {
             return;
         }

@@ -50,7 +50,7 @@ final class StoreReplacement {
     }
 
     /** @param holdCutoff whether some of the linked peers hold, between them, all which the log cannot give */
-    void tick(Supplier<List<Peer>> linked, Predicate<Predicate<Peer>> holdCutoff) {
+    void onTimer(Supplier<List<Peer>> linked, Predicate<Predicate<Peer>> holdCutoff) {
         if (!(env.storeHealth().damage() instanceof StoreDamagedException damage)) {
             reported.clear();
             retractFromOne();

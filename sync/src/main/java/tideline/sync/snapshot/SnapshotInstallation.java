@@ -5,10 +5,10 @@ import java.util.List;
 import tideline.clock.ClockMap;
 import tideline.log.LogExtent;
 import tideline.sync.commit.Applier;
-import tideline.sync.commit.Confirmations;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.Openings;
 import tideline.sync.commit.VisibleMap;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.model.ClockMaps;
 import tideline.sync.model.ReplicaEvent;
@@ -23,7 +23,7 @@ import tideline.sync.snapshot.staging.StagedTransfer;
  *   <li>Stop logging remote writes, and apply those already logged, since the snapshot was trimmed by them.
  *   <li>Stop every outbound stream.
  *   <li>Merge the snapshot into the store, at one instant.
- *   <li>Raise the log's two maps. A crash before this is mended at the next start, from the store's map.
+ *   <li>Raise the log's two maps. A crash before this is repaired at the next start, from the store's map.
  *       A local write that comes first raises them itself.
  *   <li>Only then let it count as {@link VisibleMap}.
  * </ol>
@@ -145,7 +145,7 @@ public final class SnapshotInstallation {
     }
 
     /** Frees the space of a transfer that will never be finished, or that clients' writes need. */
-    public void tick(boolean isFetching) {
+    public void onTimer(boolean isFetching) {
         staged.saveNotes();
         if (!isUnderWay()) {
             Openings.settleDoubts(env);

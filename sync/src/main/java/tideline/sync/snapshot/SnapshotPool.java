@@ -16,7 +16,7 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotReader;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
@@ -80,7 +80,7 @@ public final class SnapshotPool {
     private record Restarts(byte[] key, int count) {}
 
     private final Environment env;
-    private final SharedWithFellows shared;
+    private final SharedWithPeerDepots shared;
     private final SnapshotChooser chooser;
     private final List<ServedSnapshot> snapshots = new ArrayList<>();
     private final List<Taker> choosing = new ArrayList<>();
@@ -92,7 +92,7 @@ public final class SnapshotPool {
     private boolean diskIsFull;
 
     public SnapshotPool(Environment env, PeerDepots depots, Confirmations confirmations) {
-        shared = new SharedWithFellows(env, depots, confirmations);
+        shared = new SharedWithPeerDepots(env, depots, confirmations);
         this.env = env;
         this.chooser = new SnapshotChooser(env);
         Disk disk = env.storage().disk();
@@ -102,8 +102,8 @@ public final class SnapshotPool {
     }
 
     /** Deletes the snapshots that are no longer worth their space. */
-    public void tick(boolean isFull) {
-        shared.tick();
+    public void onTimer(boolean isFull) {
+        shared.onTimer();
         diskIsFull = isFull;
         int idle = 0;
         for (ServedSnapshot snapshot : List.copyOf(snapshots.reversed())) {

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.store.api.SnapshotChunk;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.model.CatchUpMethod;
 import tideline.sync.model.ReplicaEvent;

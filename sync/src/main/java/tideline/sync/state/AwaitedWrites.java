@@ -11,8 +11,8 @@ import tideline.sync.wire.Membership;
 import tideline.sync.wire.Target;
 
 /**
- * A depot that is reverted with its memory keeps its run, and does not know that it has lost writes which that run announced. So a
- * replica that waits for a run to which it has no link names one of the missing writes, and depots pass that on. If the run itself
+ * A depot that is reverted with its memory keeps its boot, and does not know that it has lost writes which that boot announced. So a
+ * replica that waits for a boot to which it has no link names one of the missing writes, and depots pass that on. If the boot itself
  * lacks the write, it disowns its earlier targets. On the loop.
  */
 public final class AwaitedWrites {
@@ -29,8 +29,8 @@ public final class AwaitedWrites {
     private final Environment env;
     private final StateMemory memory;
 
-    /** The latest for each run. A replica whose write is lost outlasts all the others that wait. */
-    private final Map<Long, Named> byRun = new LinkedHashMap<>();
+    /** The latest for each boot. A replica whose write is lost outlasts all the others that wait. */
+    private final Map<Long, Named> byBootId = new LinkedHashMap<>();
 
     private List<AwaitedWrite> toTell = List.of();
     private @Nullable Tag lastLost;
@@ -47,33 +47,33 @@ public final class AwaitedWrites {
     }
 
     public void note(AwaitedWrite awaited) {
-        note(awaited.run(), new Named(awaited.write(), env.nowMillis() - awaited.ageMillis()));
+        note(awaited.bootId(), new Named(awaited.write(), env.nowMillis() - awaited.ageMillis()));
     }
 
-    private void note(long run, Named named) {
-        if (byRun.size() < Membership.MOST_DEPOTS || byRun.containsKey(run)) {
-            byRun.merge(run, named, (known, next) -> next.atMillis() > known.atMillis() ? next : known);
+    private void note(long bootId, Named named) {
+        if (byBootId.size() < Membership.MOST_DEPOTS || byBootId.containsKey(bootId)) {
+            byBootId.merge(bootId, named, (known, next) -> next.atMillis() > known.atMillis() ? next : known);
         }
     }
 
-    void tick() {
+    void onTimer() {
         long nowMillis = env.nowMillis();
         if (nowMillis < nextMillis) {
             return;
         }
         nextMillis = nowMillis + INTERVAL_MILLIS;
         for (Target target : memory.backlogs().all()) {
-            if (target.run() != 0
-                    && !memory.depots().heardRuns().contains(target.run())
+            if (target.bootId() != 0
+                    && !memory.depots().heardBootIds().contains(target.bootId())
                     && memory.backlogs().ageMillis(target) >= LASTING_MILLIS) {
-                note(target.run(), new Named(memory.backlogs().witnessOf(target), nowMillis));
+                note(target.bootId(), new Named(memory.backlogs().witnessOf(target), nowMillis));
             }
         }
-        if (byRun.remove(memory.run()) instanceof Named own) {
-            disownRunIfItLacks(own.write());
+        if (byBootId.remove(memory.bootId()) instanceof Named own) {
+            disownBootIfItLacks(own.write());
         }
-        byRun.values().removeIf(named -> nowMillis - named.atMillis() > OLDEST_MILLIS);
-        toTell = byRun.entrySet().stream()
+        byBootId.values().removeIf(named -> nowMillis - named.atMillis() > OLDEST_MILLIS);
+        toTell = byBootId.entrySet().stream()
                 .map(each -> new AwaitedWrite(
                         each.getKey(),
                         each.getValue().write(),
@@ -81,10 +81,10 @@ public final class AwaitedWrites {
                 .toList();
     }
 
-    private void disownRunIfItLacks(Tag write) {
-        if (env.isDepot() && memory.isLevel() && !env.logged().covers(write) && !write.equals(lastLost)) {
+    private void disownBootIfItLacks(Tag write) {
+        if (env.isDepot() && memory.isBootstrapped() && !env.logged().covers(write) && !write.equals(lastLost)) {
             lastLost = write;
-            memory.own().disownRun();
+            memory.own().disownBoot();
             memory.own().renew();
         }
     }

@@ -63,7 +63,7 @@ public final class CatchUpDeadlines {
     private boolean vouched;
 
     /**
-     * @param vouches whether the peer was level when it gave this map
+     * @param vouches whether the peer was bootstrapped when it gave this map
      * @param announcedMillis the map left the peer no earlier than this
      */
     void announce(ClockMap map, boolean vouches, long announcedMillis, long arrivedMillis, long dueMillis) {
@@ -166,7 +166,7 @@ public final class CatchUpDeadlines {
         return metMillis != Long.MIN_VALUE;
     }
 
-    /** Whether this replica has caught up with the peer at a time when that was level. */
+    /** Whether this replica has caught up with the peer at a time when that was bootstrapped. */
     public boolean hasVouched() {
         return vouched;
     }

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import tideline.clock.ClockMap;
-import tideline.sync.commit.LostWrites;
+import tideline.sync.custody.LostWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.SavedState;
 import tideline.sync.metadata.SavedState.Losses;

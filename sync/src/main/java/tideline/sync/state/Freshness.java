@@ -80,7 +80,7 @@ final class Freshness {
         return new FreshnessFacts.Depot(
                 depot.name(),
                 state.isBriefed(),
-                state.isLevel(),
+                state.isBootstrapped(),
                 depot.isRestoring(),
                 heard.isCutOff(),
                 isBehind,

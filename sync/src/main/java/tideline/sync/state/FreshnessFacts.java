@@ -29,7 +29,7 @@ record FreshnessFacts(
      * A linked depot.
      *
      * @param isBriefed see {@link PeerState#isBriefed}
-     * @param isLevel see {@link PeerState#isLevel}
+     * @param isBootstrapped see {@link PeerState#isBootstrapped}
      * @param isRestoring see {@link Surroundings.LinkedPeer#isRestoring}
      * @param isCutOff whether it says that it reaches no other depot
      * @param isBehind whether it lacks writes that this replica must be taken to lack too
@@ -41,7 +41,7 @@ record FreshnessFacts(
     record Depot(
             String name,
             boolean isBriefed,
-            boolean isLevel,
+            boolean isBootstrapped,
             boolean isRestoring,
             boolean isCutOff,
             boolean isBehind,

@@ -67,10 +67,10 @@ final class FreshnessRules {
         return offlineMillis;
     }
 
-    /** A train is no better off than its depot. A depot that is not level has nothing to tell, but it does pass news on. */
+    /** A train is no better off than its depot. A depot that is not bootstrapped has nothing to tell, but it does pass news on. */
     private static boolean endsIsolation(Depot depot, FreshnessFacts facts) {
         return facts.isOfDepot()
-                ? depot.isLevel() || facts.areAllDepotsInReach().getAsBoolean()
+                ? depot.isBootstrapped() || facts.areAllDepotsInReach().getAsBoolean()
                 : !depot.isCutOff();
     }
 

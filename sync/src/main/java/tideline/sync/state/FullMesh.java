@@ -12,33 +12,33 @@ import tideline.sync.state.Surroundings.LinkedPeer;
  * writes had come.
  */
 final class FullMesh {
-    private final long ownRun;
+    private final long ownBootId;
 
     // What the last answer was worked out from. These seldom change, and comparing them is quick.
-    private List<Long> linkedRuns = List.of();
+    private List<Long> linkedBootIds = List.of();
     private List<Set<Long>> heardByPeers = List.of();
 
     private boolean isWhole;
 
-    FullMesh(long ownRun) {
-        this.ownRun = ownRun;
+    FullMesh(long ownBootId) {
+        this.ownBootId = ownBootId;
     }
 
     /** What a straggler says may be long out of date, and it counts as linked even while its link is down. */
     boolean isWhole(List<? extends LinkedPeer> depots, Stragglers stragglers) {
-        List<Long> runs = Stream.concat(depots.stream().map(LinkedPeer::run), stragglers.runs())
+        List<Long> boots = Stream.concat(depots.stream().map(LinkedPeer::bootId), stragglers.boots())
                 .toList();
         List<Set<Long>> heard = depots.stream()
-                .filter(depot -> !stragglers.has(depot.run()))
-                .map(depot -> depot.state().heardRuns())
+                .filter(depot -> !stragglers.has(depot.bootId()))
+                .map(depot -> depot.state().heardBootIds())
                 .toList();
-        if (!runs.equals(linkedRuns) || !heard.equals(heardByPeers)) {
-            Set<Long> firstHand = new HashSet<>(runs);
-            firstHand.add(ownRun);
+        if (!boots.equals(linkedBootIds) || !heard.equals(heardByPeers)) {
+            Set<Long> firstHand = new HashSet<>(boots);
+            firstHand.add(ownBootId);
             // A peer that names none, not even this one, has yet to say.
             isWhole = heard.stream().allMatch(some -> !some.isEmpty() && firstHand.containsAll(some));
         }
-        linkedRuns = runs;
+        linkedBootIds = boots;
         heardByPeers = heard;
         return isWhole;
     }

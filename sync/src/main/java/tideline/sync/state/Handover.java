@@ -8,7 +8,7 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.log.LogExtent;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.host.Environment;
 
 /**

@@ -19,19 +19,19 @@ import tideline.sync.state.Surroundings.LinkedPeer;
 public final class LinkRecord {
     private final Environment env;
     private final Roster roster;
-    private final DepotRuns runs;
+    private final DepotBoots boots;
 
-    /** The groups that earlier runs have left, without the depots that are retired. */
+    /** The groups that earlier boots have left, without the depots that are retired. */
     private List<List<String>> awaited;
 
     private List<String> linked = List.of();
     private List<List<String>> groups;
     private long revision;
 
-    LinkRecord(Environment env, Roster roster, DepotRuns runs, List<List<String>> saved) {
+    LinkRecord(Environment env, Roster roster, DepotBoots boots, List<List<String>> saved) {
         this.env = env;
         this.roster = roster;
-        this.runs = runs;
+        this.boots = boots;
         awaited = saved;
         groups = saved;
     }
@@ -41,7 +41,7 @@ public final class LinkRecord {
         return groups;
     }
 
-    /** The depots that earlier runs were linked to, and that have yet to be found. */
+    /** The depots that earlier boots were linked to, and that have yet to be found. */
     public List<String> awaitedDepots() {
         return awaited.stream().flatMap(List::stream).distinct().toList();
     }
@@ -81,7 +81,7 @@ public final class LinkRecord {
 
     private boolean isInReach(String name, List<? extends LinkedPeer> depots) {
         return env.isDepot()
-                ? runs.isInReach(name)
+                ? boots.isInReach(name)
                 : depots.stream()
                         .anyMatch(depot -> depot.state().isBriefed()
                                 && (depot.name().equals(name) || depot.state().reaches(name)));

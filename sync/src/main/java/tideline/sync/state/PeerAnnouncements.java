@@ -282,7 +282,7 @@ public final class PeerAnnouncements {
                 && (status.cutOff() || status.state() == ReplicaState.OFFLINE);
     }
 
-    /** By its last heartbeat. A depot that is level still says so while its roll call is open. */
+    /** By its last heartbeat. A depot that is bootstrapped still says so while its roll call is open. */
     public boolean saysRestoring() {
         return status() instanceof PeerStatus status && status.state() == ReplicaState.RESTORING;
     }

@@ -10,8 +10,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.sync.commit.Forks;
 import tideline.sync.commit.Share;
+import tideline.sync.fork.Forks;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.model.ReplicaEvent;
@@ -125,8 +125,8 @@ public final class ReplicaStateTracker {
     }
 
     /** Whether a peer that catches up from this replica must not take that for enough. */
-    public boolean withholdsWord() {
-        return env.isDepot() ? !memory.isLevel() : isRestoring();
+    public boolean isMapIncomplete() {
+        return env.isDepot() ? !memory.isBootstrapped() : isRestoring();
     }
 
     /** False from when a depot starts or is cut off until it has caught up with the depots that it is linked to. */
@@ -135,7 +135,7 @@ public final class ReplicaStateTracker {
     }
 
     public Report report(Surroundings around) {
-        ReplicaState serving = withholdsWord()
+        ReplicaState serving = isMapIncomplete()
                 ? RESTORING
                 : due().map(Pending::state)
                         .filter(state -> state != RESTORING)
@@ -190,10 +190,10 @@ public final class ReplicaStateTracker {
         }
     }
 
-    public void tick(Surroundings around) {
-        sleep.tick();
-        memory.tick(around);
-        awaitedWrites.tick();
+    public void onTimer(Surroundings around) {
+        sleep.onTimer();
+        memory.onTimer(around);
+        awaitedWrites.onTimer();
         waitLog.note(waitingFor());
     }
 
@@ -214,7 +214,7 @@ public final class ReplicaStateTracker {
         if (cannotRecordLinks && !around.depots().isEmpty()) {
             waits.add(new Pending(OFFLINE, Pending.ALREADY, Wait::forRecordOfLinks));
         }
-        if (forks.isMending() && !memory.damage().lacksWrites()) {
+        if (forks.isRepairing() && !memory.damage().lacksWrites()) {
             waits.add(FORK);
         }
         waits.sort(Comparator.comparingInt(each -> WORST_FIRST.indexOf(each.state())));
@@ -225,7 +225,7 @@ public final class ReplicaStateTracker {
         }
 
         boolean hasCaughtUp = memory.backlogs().all().stream().noneMatch(target -> around.isLinked(target.holder()));
-        relaysWrites = memory.isLevel() && !isCutOff() && (relaysWrites || hasCaughtUp);
+        relaysWrites = memory.isBootstrapped() && !isCutOff() && (relaysWrites || hasCaughtUp);
     }
 
     private Stream<Pending> due() {

@@ -30,7 +30,7 @@ public final class SleepDetector {
     }
 
     /** A wall clock that has been set back must not hide the next sleep. */
-    void tick() {
+    void onTimer() {
         leadMillis = Math.min(leadMillis, mostLeadMillis());
     }
 

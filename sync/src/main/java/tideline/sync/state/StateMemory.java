@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
-import tideline.sync.commit.LostWrites;
 import tideline.sync.commit.TrackedMap;
+import tideline.sync.custody.LostWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.metadata.ReplicaMetadata;
@@ -26,7 +26,7 @@ import tideline.sync.roster.RollCalls;
 import tideline.sync.roster.Roster;
 import tideline.sync.state.PeerAnnouncements.Regard;
 import tideline.sync.state.Surroundings.LinkedPeer;
-import tideline.sync.wire.AwaitedRun;
+import tideline.sync.wire.AwaitedBoot;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
 import tideline.sync.wire.Membership;
@@ -39,7 +39,7 @@ public final class StateMemory {
     private static final int MOST_OWN_HEADS = 64;
 
     private final Environment env;
-    private final long run;
+    private final long bootId;
     private final ClockMap ownHeadsAtStart;
     private final long firstClock;
     private final boolean wasRestoredAtStart;
@@ -47,7 +47,7 @@ public final class StateMemory {
     private final OwnEntry own;
     private final RollCalls rollCalls;
     private final PeerDepots depots;
-    private final DepotRuns runs;
+    private final DepotBoots boots;
     private final FullMesh mesh;
     private final Stragglers stragglers;
     private final LinkRecord links;
@@ -60,8 +60,8 @@ public final class StateMemory {
     /** Whether the name's earlier writes may turn up without that being a sign of an old disk. */
     private boolean expectsLateWrites;
 
-    /** On a train: see {@link PeerState#endedRuns}. */
-    private List<Long> endedRuns = List.of();
+    /** On a train: see {@link PeerState#endedBootIds}. */
+    private List<Long> endedBootIds = List.of();
 
     /** When a depot was last heard, or else the start. */
     private long lastHeardMillis;
@@ -82,7 +82,7 @@ public final class StateMemory {
         this.env = env;
 
         SavedState saved = metadata == null ? SavedState.BLANK : metadata.state();
-        run = env.host().random().nextLong();
+        bootId = env.host().random().nextLong();
         ownHeadsAtStart = env.newest().writtenBy(env.name(), env.lineage());
         roster = new Roster(saved.roster());
         own = new OwnEntry(
@@ -91,7 +91,7 @@ public final class StateMemory {
                 saved.disk().entry(),
                 saved.disk().accusers(),
                 saved.disk().joiningId(),
-                run);
+                bootId);
         firstClock = env.runningClock().id();
         wasRestoredAtStart = own.isRestored();
         rollCalls = new RollCalls(roster, readable, saved.answers());
@@ -102,10 +102,10 @@ public final class StateMemory {
                 env.name(),
                 env.tuning().largeFleetDepots(),
                 saved.hasUnnamedDepot() && mayHaveCallers);
-        runs = new DepotRuns(roster);
-        mesh = new FullMesh(run);
+        boots = new DepotBoots(roster);
+        mesh = new FullMesh(bootId);
         stragglers = new Stragglers(env, depots);
-        links = new LinkRecord(env, roster, runs, saved.links());
+        links = new LinkRecord(env, roster, boots, saved.links());
         backlogs = new Targets(env, roster, readable, this::hasEnded, saved.backlogs());
         ownWrites = new Targets(env, roster, readable, this::hasEnded, saved.ownWrites());
         damage = new Damage(env, lost, owesRemovals, salvageChore, saved);
@@ -128,8 +128,8 @@ public final class StateMemory {
     }
 
     /** Random at each start. See {@link tideline.sync.wire.Message.Hello#instance}. */
-    public long run() {
-        return run;
+    public long bootId() {
+        return bootId;
     }
 
     public Roster roster() {
@@ -158,8 +158,8 @@ public final class StateMemory {
         return joining.dependsOnTrains();
     }
 
-    public DepotRuns runs() {
-        return runs;
+    public DepotBoots boots() {
+        return boots;
     }
 
     public LinkRecord links() {
@@ -170,9 +170,9 @@ public final class StateMemory {
         return stragglers;
     }
 
-    /** The runs that gave this replica its targets. */
-    public Stream<AwaitedRun> awaitedRuns() {
-        return Stream.concat(backlogs.awaitedRuns().stream(), ownWrites.awaitedRuns().stream());
+    /** The boots that gave this replica its targets. */
+    public Stream<AwaitedBoot> awaitedBoots() {
+        return Stream.concat(backlogs.awaitedBoots().stream(), ownWrites.awaitedBoots().stream());
     }
 
     public Targets backlogs() {
@@ -205,8 +205,8 @@ public final class StateMemory {
     }
 
     /** Whether a depot can make others current. It may still be waiting for the answers to its roll call. */
-    public boolean isLevel() {
-        return own.isLevel() && !damage.lacksWrites();
+    public boolean isBootstrapped() {
+        return own.isBootstrapped() && !damage.lacksWrites();
     }
 
     /** Names the present period of restoring, across restarts. It is 0 outside one. From any thread. */
@@ -335,23 +335,23 @@ public final class StateMemory {
                 linked.stream().map(LinkedPeer::name).toList(),
                 linked.stream()
                         .filter(depot -> !depot.isSuperseded())
-                        .map(LinkedPeer::run)
+                        .map(LinkedPeer::bootId)
                         .toList());
         depots.noteHeard(
                 heard.stream().map(LinkedPeer::name).toList(),
-                heard.stream().map(LinkedPeer::run).toList());
-        reviewRuns(linked, heard);
-        stragglers.review(linked, around.slowRuns(), wasCurrent);
+                heard.stream().map(LinkedPeer::bootId).toList());
+        reviewBoots(linked, heard);
+        stragglers.review(linked, around.slowBootIds(), wasCurrent);
         boolean isInFullMesh = env.isDepot() && depots.isLargeFleet() && mesh.isWhole(linked, stragglers);
         for (LinkedPeer depot : linked) {
-            depot.heard().regardAs(new Regard(depot.state().isFar(), stragglers.has(depot.run()), isInFullMesh));
+            depot.heard().regardAs(new Regard(depot.state().isFar(), stragglers.has(depot.bootId()), isInFullMesh));
             depot.state().resumeDeferredTargets();
         }
-        Predicate<Target> isLinked = target -> target.run() == 0
+        Predicate<Target> isLinked = target -> target.bootId() == 0
                 ? around.isLinked(target.holder())
-                : linked.stream().anyMatch(depot -> depot.run() == target.run());
+                : linked.stream().anyMatch(depot -> depot.bootId() == target.bootId());
         Predicate<Target> isHeard = isLinked.and(target -> depots.isLinked(target.holder()))
-                .or(target -> linked.stream().anyMatch(depot -> depot.state().hears(target.run())));
+                .or(target -> linked.stream().anyMatch(depot -> depot.state().hears(target.bootId())));
         if (backlogs.all().stream().anyMatch(isHeard.negate().and(backlogs::hasLapsed))) {
             // Whatever the holder still has of those writes is in some depot's map, or in one of its targets.
             linked.forEach(depot -> depot.heard().makeLatestMapDue());
@@ -359,7 +359,7 @@ public final class StateMemory {
         for (LinkedPeer depot : linked) {
             lastHeardMillis = Math.max(lastHeardMillis, depot.heardMillis());
             takeTargetFrom(depot);
-            if (depot.state().hasGivenWord()) {
+            if (depot.state().hasGivenCompleteMap()) {
                 expectsLateWrites |= own.followsRetirement();
                 if (depots.hasUnnamed()) {
                     depots.forgetUnnamed();
@@ -382,25 +382,25 @@ public final class StateMemory {
         }
     }
 
-    void tick(Surroundings around) {
+    void onTimer(Surroundings around) {
         own.review();
-        backlogs.tick();
-        ownWrites.tick();
-        rollCalls.tick(around::isLinked);
-        joining.tick();
+        backlogs.onTimer();
+        ownWrites.onTimer();
+        rollCalls.onTimer(around::isLinked);
+        joining.onTimer();
 
         // A depot that forgot a train in a crash would take it for new, if the train then lost its disk.
         rosterAtTick = env.isDepot() ? roster.revision() + rollCalls.revision() : 0;
     }
 
-    private void reviewRuns(List<? extends LinkedPeer> linked, List<? extends LinkedPeer> heard) {
+    private void reviewBoots(List<? extends LinkedPeer> linked, List<? extends LinkedPeer> heard) {
         if (env.isDepot()) {
-            runs.noteLinks(heard);
+            boots.noteLinks(heard);
         } else {
-            endedRuns = linked.stream()
+            endedBootIds = linked.stream()
                     .map(LinkedPeer::state)
                     .filter(PeerState::isBriefed)
-                    .flatMap(depot -> Stream.ofNullable(depot.endedRuns()))
+                    .flatMap(depot -> Stream.ofNullable(depot.endedBootIds()))
                     .flatMap(List::stream)
                     .toList();
         }
@@ -411,7 +411,7 @@ public final class StateMemory {
      * which are this replica's own, since it may never have heard of their clock.
      */
     private boolean mayBeInABacklog(Target ofOwnWrites) {
-        return ofOwnWrites.run() != 0
+        return ofOwnWrites.bootId() != 0
                 && !backlogs.isEmpty()
                 && !roster.isRetired(ofOwnWrites.holder())
                 && roster.listingOf(ofOwnWrites.holder()).givenUpAt() <= ofOwnWrites.sequence();
@@ -431,8 +431,8 @@ public final class StateMemory {
         }
     }
 
-    private boolean hasEnded(AwaitedRun awaited) {
-        return env.isDepot() ? runs.hasEnded(awaited) : endedRuns.contains(awaited.run());
+    private boolean hasEnded(AwaitedBoot awaited) {
+        return env.isDepot() ? boots.hasEnded(awaited) : endedBootIds.contains(awaited.bootId());
     }
 
     private void takeTargetFrom(LinkedPeer depot) {
@@ -452,7 +452,7 @@ public final class StateMemory {
     }
 
     private static Target targetOf(LinkedPeer holder, ClockMap writes) {
-        return new Target(holder.name(), holder.state().sequence(), holder.run(), holder.certificate(), writes);
+        return new Target(holder.name(), holder.state().sequence(), holder.bootId(), holder.certificate(), writes);
     }
 
     private boolean mayBeOld() {
@@ -478,9 +478,9 @@ public final class StateMemory {
         // Only the handshake can name the writes of a clock that this disk has never heard of, so later maps just add.
         ownWrites.extend(targetOf(peer, lacked));
         // A disk that is joining learns from the roster whether its name is known, or has been retired.
-        if (own.isLevel() && !expectsLateWrites) {
-            if (lacked.heads().stream().anyMatch(head -> wasBegunInThisRun(head.clock()))) {
-                own.disownRun();
+        if (own.isBootstrapped() && !expectsLateWrites) {
+            if (lacked.heads().stream().anyMatch(head -> wasBegunInThisBoot(head.clock()))) {
+                own.disownBoot();
             }
             own.proveOld(peer.certificate());
         }
@@ -494,13 +494,13 @@ public final class StateMemory {
     private boolean isOfEarlierDisk(long clock) {
         boolean mayBeLostByImage = wasRestoredAtStart
                 && (ownHeadsAtStart.headTick(clock) > 0 || !env.lineage().knows(clock));
-        // At a sign of a revert, the running clock forgets which clocks this run has opened.
+        // At a sign of a revert, the running clock forgets which clocks this boot has opened.
         boolean mayBeLostByRevert =
-                env.runningClock().isOfThisRun(clock) || !env.runningClock().isOfThisRun(firstClock);
+                env.runningClock().isOfThisBoot(clock) || !env.runningClock().isOfThisBoot(firstClock);
         return expectsLateWrites && own.isRestored() && !mayBeLostByImage && !mayBeLostByRevert;
     }
 
-    private boolean wasBegunInThisRun(long clock) {
+    private boolean wasBegunInThisBoot(long clock) {
         return own.isRestored()
                 && ownHeadsAtStart.headTick(clock) == 0
                 && env.newest().headTick(clock) > 0;

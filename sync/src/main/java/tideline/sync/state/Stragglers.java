@@ -24,9 +24,9 @@ public final class Stragglers {
     private final Environment env;
     private final PeerDepots depots;
 
-    // Both by run. A straggler stays one while its link comes and goes.
+    // Both by boot. A straggler stays one while its link comes and goes.
     private final Map<Long, Long> slowSinceMillis = new TreeMap<>();
-    private final Map<Long, String> byRun = new TreeMap<>();
+    private final Map<Long, String> byBootId = new TreeMap<>();
 
     private volatile List<String> names = List.of();
 
@@ -35,12 +35,12 @@ public final class Stragglers {
         this.depots = depots;
     }
 
-    public boolean has(long run) {
-        return byRun.containsKey(run);
+    public boolean has(long bootId) {
+        return byBootId.containsKey(bootId);
     }
 
-    Stream<Long> runs() {
-        return byRun.keySet().stream();
+    Stream<Long> boots() {
+        return byBootId.keySet().stream();
     }
 
     /** Sorted. From any thread. */
@@ -48,36 +48,38 @@ public final class Stragglers {
         return names;
     }
 
-    void review(List<? extends LinkedPeer> linked, Set<Long> slowRuns, boolean isCurrent) {
-        if (slowRuns.isEmpty() && slowSinceMillis.isEmpty()) {
+    void review(List<? extends LinkedPeer> linked, Set<Long> slowBootIds, boolean isCurrent) {
+        if (slowBootIds.isEmpty() && slowSinceMillis.isEmpty()) {
             return;
         }
-        Set<Long> suspects = hearsMajority(linked, slowRuns) ? slowRuns : Set.of();
+        Set<Long> suspects = hearsMajority(linked, slowBootIds) ? slowBootIds : Set.of();
         slowSinceMillis.keySet().retainAll(suspects);
-        byRun.keySet().retainAll(suspects);
+        byBootId.keySet().retainAll(suspects);
         for (LinkedPeer depot : linked) {
             // The backlog of a new link is awaited, unless its depot was a straggler already.
-            if (suspects.contains(depot.run())
+            if (suspects.contains(depot.bootId())
                     && !depot.isSuperseded()
                     && depot.heard().hasYieldedTarget()) {
-                long sinceMillis = slowSinceMillis.computeIfAbsent(depot.run(), _ -> env.nowMillis());
+                long sinceMillis = slowSinceMillis.computeIfAbsent(depot.bootId(), _ -> env.nowMillis());
                 // After a stall of the whole fleet some depots recover last, and their backlogs must still be awaited.
                 if (isCurrent || env.nowMillis() - sinceMillis >= LASTINGLY_SLOW_MILLIS) {
-                    byRun.put(depot.run(), depot.name());
+                    byBootId.put(depot.bootId(), depot.name());
                 }
             }
-            if (!depot.isSuperseded() && byRun.containsValue(depot.name())) {
+            if (!depot.isSuperseded() && byBootId.containsValue(depot.name())) {
                 // A depot that has restarted is judged afresh.
-                byRun.entrySet().removeIf(each -> each.getValue().equals(depot.name()) && each.getKey() != depot.run());
+                byBootId.entrySet()
+                        .removeIf(each -> each.getValue().equals(depot.name()) && each.getKey() != depot.bootId());
             }
         }
-        rename(byRun.values().stream().sorted().toList());
+        rename(byBootId.values().stream().sorted().toList());
     }
 
     /** This depot counts itself. */
-    private boolean hearsMajority(List<? extends LinkedPeer> linked, Set<Long> slowRuns) {
+    private boolean hearsMajority(List<? extends LinkedPeer> linked, Set<Long> slowBootIds) {
         long punctual = linked.stream()
-                .filter(depot -> depot.heard().isPunctual() && !depot.isSuperseded() && !slowRuns.contains(depot.run()))
+                .filter(depot ->
+                        depot.heard().isPunctual() && !depot.isSuperseded() && !slowBootIds.contains(depot.bootId()))
                 .count();
         return 2 * (punctual + 1) > depots.names().size() + 1;
     }

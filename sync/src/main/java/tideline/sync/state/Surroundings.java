@@ -12,8 +12,8 @@ public interface Surroundings {
 
         String certificate();
 
-        /** See {@link tideline.sync.wire.Target#run}. */
-        long run();
+        /** See {@link tideline.sync.wire.Target#bootId}. */
+        long bootId();
 
         boolean isDepot();
 
@@ -23,7 +23,7 @@ public interface Surroundings {
 
         /** Whether a depot may lack writes that it once held, so that its trains cannot be current. */
         default boolean isRestoring() {
-            return !state().isLevel() || heard().saysRestoring();
+            return !state().isBootstrapped() || heard().saysRestoring();
         }
 
         /**
@@ -45,7 +45,7 @@ public interface Surroundings {
         /** Whether this replica must keep up with the positions that the peer announces, as well as with its maps. */
         boolean isJudgedAsStreaming();
 
-        /** Whether a later link has the same name, so that this one is probably to a run that has ended. */
+        /** Whether a later link has the same name, so that this one is probably to a boot that has ended. */
         boolean isSuperseded();
 
         /** Until its writes have been compared, its records may rightly differ from those of a machine that was reverted. */
@@ -71,6 +71,6 @@ public interface Surroundings {
 
     boolean isLinked(String name);
 
-    /** The runs of the depots that have lately answered far later than most. */
-    Set<Long> slowRuns();
+    /** The boots of the depots that have lately answered far later than most. */
+    Set<Long> slowBootIds();
 }

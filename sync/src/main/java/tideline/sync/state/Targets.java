@@ -14,22 +14,22 @@ import tideline.clock.Tag;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.host.Environment;
 import tideline.sync.roster.Roster;
-import tideline.sync.wire.AwaitedRun;
+import tideline.sync.wire.AwaitedBoot;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Membership;
 import tideline.sync.wire.Target;
 
 /**
- * The {@linkplain Target targets} that this replica has yet to meet, one for each run of each holder. They outlive links and
+ * The {@linkplain Target targets} that this replica has yet to meet, one for each boot of each holder. They outlive links and
  * restarts. A target ends when its writes are readable, and never by a timer. It <em>lapses</em> if its holder is retired or
- * may be a revoked thief, if an operator gives its writes up, or if {@linkplain DepotRuns a later run} of its holder may have
+ * may be a revoked thief, if an operator gives its writes up, or if {@linkplain DepotBoots a later boot} of its holder may have
  * lost them.
  */
 public final class Targets {
-    /** Up to so many targets, each run has its own. A joined target lapses only with the later of its runs. */
+    /** Up to so many targets, each boot has its own. A joined target lapses only with the later of its boots. */
     private static final int MOST_KEPT_APART = 64;
 
-    /** Beyond both bounds, a holder's oldest target is joined to the next. The newest is of a run that may never end. */
+    /** Beyond both bounds, a holder's oldest target is joined to the next. The newest is of a boot that may never end. */
     private static final int MOST_FOR_A_HOLDER = 4;
 
     /** With more, some target grows or is met all the time, and each save writes them all. */
@@ -41,7 +41,7 @@ public final class Targets {
 
         final long sinceMillis;
 
-        /** See {@link AwaitedRun#knownMillis}. A new date renews it. */
+        /** See {@link AwaitedBoot#knownMillis}. A new date renews it. */
         long knownMillis;
 
         /** When another depot last brought news of it. */
@@ -55,15 +55,15 @@ public final class Targets {
             this.sinceMillis = sinceMillis;
         }
 
-        AwaitedRun awaited() {
-            return new AwaitedRun(target.holder(), target.run(), knownMillis);
+        AwaitedBoot awaited() {
+            return new AwaitedBoot(target.holder(), target.bootId(), knownMillis);
         }
     }
 
     private final Environment env;
     private final Roster roster;
     private final TrackedMap readable;
-    private final Predicate<AwaitedRun> hasEnded;
+    private final Predicate<AwaitedBoot> hasEnded;
 
     /** The oldest first. */
     private final List<Unmet> unmet = new ArrayList<>();
@@ -80,24 +80,24 @@ public final class Targets {
     private boolean isRevisionOwed;
     private long rounds;
 
-    Targets(Environment env, Roster roster, TrackedMap readable, Predicate<AwaitedRun> hasEnded, List<Target> saved) {
+    Targets(Environment env, Roster roster, TrackedMap readable, Predicate<AwaitedBoot> hasEnded, List<Target> saved) {
         this.env = env;
         this.roster = roster;
         this.readable = readable;
         this.hasEnded = hasEnded;
         for (Target each : saved) {
             long sequence = each.sequence() == Target.UNDATED ? env.loop().wallMillis() : each.sequence();
-            extend(new Target(each.holder(), sequence, each.run(), each.certificate(), each.writes()));
+            extend(new Target(each.holder(), sequence, each.bootId(), each.certificate(), each.writes()));
         }
     }
 
-    /** Grows with each change, which must then be saved at once. A few changes wait for the next {@link #tick}. */
+    /** Grows with each change, which must then be saved at once. A few changes wait for the next {@link #onTimer}. */
     long revision() {
         return revision;
     }
 
     /** Twice a second. Writes fall due after 4.5 s, so they are saved by the time that the promised 5 s are over. */
-    void tick() {
+    void onTimer() {
         revision += isRevisionOwed ? 1 : 0;
         isRevisionOwed = false;
     }
@@ -130,20 +130,20 @@ public final class Targets {
         return byHolder.containsKey(holder);
     }
 
-    /** The runs that gave the targets, as far as they are known. */
-    public List<AwaitedRun> awaitedRuns() {
+    /** The boots that gave the targets, as far as they are known. */
+    public List<AwaitedBoot> awaitedBoots() {
         return unmet.stream()
-                .filter(each -> each.target.run() != 0)
+                .filter(each -> each.target.bootId() != 0)
                 .map(Unmet::awaited)
                 .toList();
     }
 
-    /** For how long its run has had some target here. */
+    /** For how long its boot has had some target here. */
     public long ageMillis(Target target) {
         return find(target) instanceof Unmet known ? env.nowMillis() - known.sinceMillis : 0;
     }
 
-    /** See {@link AwaitedRun#knownMillis}. */
+    /** See {@link AwaitedBoot#knownMillis}. */
     public long knownMillis(Target target) {
         return find(target) instanceof Unmet known ? known.knownMillis : env.nowMillis();
     }
@@ -167,21 +167,21 @@ public final class Targets {
 
     /** What a holder says as its link comes up takes the place of all that was known of it. */
     void replace(Target target) {
-        Unmet ofSameRun = find(target);
-        remove(each -> each != ofSameRun && each.target.holder().equals(target.holder()));
+        Unmet ofSameBoot = find(target);
+        remove(each -> each != ofSameBoot && each.target.holder().equals(target.holder()));
         put(target, env.nowMillis());
         startRound(target);
     }
 
-    /** The same, but what was passed on of that run during the handshake stays, since the holder's map may be older. */
+    /** The same, but what was passed on of that boot during the handshake stays, since the holder's map may be older. */
     void replace(Target target, long linkOpenedMillis) {
         boolean mayBeOvertaken = find(target) instanceof Unmet known
-                && known.target.run() == target.run()
+                && known.target.bootId() == target.bootId()
                 && known.relayedMillis >= linkOpenedMillis;
         replace(mayBeOvertaken ? withKnownWrites(target) : target);
     }
 
-    /** For a later map on that link. Other depots may have passed on more of that run's writes than the map has. */
+    /** For a later map on that link. Other depots may have passed on more of that boot's writes than the map has. */
     void extend(Target target) {
         put(withKnownWrites(target), env.nowMillis());
     }
@@ -194,14 +194,14 @@ public final class Targets {
     /**
      * For a target that a depot has passed on, which names only the writes that this depot lacks.
      *
-     * @param isHeard whether that depot hears the run now. The run is then alive, though its date may be unknown or too early.
-     * @return whether it took the place of an earlier target, which it does only if one of the two names no run
+     * @param isHeard whether that depot hears the boot now. The boot is then alive, though its date may be unknown or too early.
+     * @return whether it took the place of an earlier target, which it does only if one of the two names no boot
      */
     public boolean add(Target relayed, long knownMillis, boolean isHeard) {
         List<Target> ousted = all().stream()
                 .filter(known -> known.holder().equals(relayed.holder())
-                        && (known.run() == 0 || relayed.run() == 0)
-                        && !known.isOfSameRunAs(relayed))
+                        && (known.bootId() == 0 || relayed.bootId() == 0)
+                        && !known.isOfSameBootAs(relayed))
                 .toList();
         if (mayBeAThiefs(relayed)
                 || (hasLapsed(relayed, knownMillis) && !isHeard)
@@ -216,7 +216,7 @@ public final class Targets {
         return !ousted.isEmpty();
     }
 
-    /** @param isLinked whether the run that gave a target is linked here or at a peer. It then speaks for itself, whatever the roster says. */
+    /** @param isLinked whether the boot that gave a target is linked here or at a peer. It then speaks for itself, whatever the roster says. */
     void review(Predicate<Target> isLinked) {
         wasLinked = isLinked;
         for (Unmet each : unmet) {
@@ -254,12 +254,12 @@ public final class Targets {
         byHolder.computeIfAbsent(entry.target.holder(), _ -> new ArrayList<>(1)).add(entry);
     }
 
-    /** The entry for the same run. A target that names no run may match several, and then an exact match comes first. */
+    /** The entry for the same boot. A target that names no boot may match several, and then an exact match comes first. */
     private @Nullable Unmet find(Target target) {
         Unmet found = null;
         for (Unmet each : byHolder.getOrDefault(target.holder(), List.of())) {
-            if (each.target.isOfSameRunAs(target)) {
-                if (each.target.run() == target.run()) {
+            if (each.target.isOfSameBootAs(target)) {
+                if (each.target.bootId() == target.bootId()) {
                     return each;
                 }
                 found = found == null ? each : found;
@@ -272,7 +272,7 @@ public final class Targets {
         return find(target) instanceof Unmet known ? target.union(known.target) : target;
     }
 
-    /** Returns whether the target has a new date or run, or names a write that is lacking and was not yet awaited. */
+    /** Returns whether the target has a new date or boot, or names a write that is lacking and was not yet awaited. */
     private boolean put(Target target, long knownMillis) {
         ClockMap lacked = target.writes().where(head -> !readable.covers(head));
         Unmet before = find(target);
@@ -305,7 +305,7 @@ public final class Targets {
         return isNews;
     }
 
-    /** News of runs comes in any order, so one that is still heard counts as the newest, and then the latest by date. */
+    /** News of boots comes in any order, so one that is still heard counts as the newest, and then the latest by date. */
     private void makeRoomFor(String holder) {
         if (unmet.size() < MOST_KEPT_APART) {
             return;
@@ -334,14 +334,15 @@ public final class Targets {
     private boolean hasLapsed(Target target, long knownMillis) {
         return mayBeAThiefs(target)
                 || isOutdated(target)
-                || (target.run() != 0 && hasEnded.test(new AwaitedRun(target.holder(), target.run(), knownMillis)));
+                || (target.bootId() != 0
+                        && hasEnded.test(new AwaitedBoot(target.holder(), target.bootId(), knownMillis)));
     }
 
-    /** An operator's retirement or edition counts by its date. Another run's edition may be earlier than it seems. */
+    /** An operator's retirement or edition counts by its date. Another boot's edition may be earlier than it seems. */
     private boolean isOutdated(Target target) {
         Listing listing = roster.listingOf(target.holder());
-        long endedAt = target.run() == 0 ? listing.sequence() : listing.givenUpAt();
-        return endedAt > target.sequence() && !listing.wasLastEditedBy(target.run());
+        long endedAt = target.bootId() == 0 ? listing.sequence() : listing.givenUpAt();
+        return endedAt > target.sequence() && !listing.wasLastEditedBy(target.bootId());
     }
 
     private boolean mayBeAThiefs(Target target) {

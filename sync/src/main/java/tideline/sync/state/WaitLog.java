@@ -23,7 +23,7 @@ final class WaitLog {
         dueMillis.keySet().retainAll(waits);
         for (Wait wait : waits) {
             // Whoever has just started an empty depot is watching, and may have left out the flag.
-            long patienceMillis = wait.equals(Wait.forLevelReplica()) ? 0 : PATIENCE_MILLIS;
+            long patienceMillis = wait.equals(Wait.forBootstrappedReplica()) ? 0 : PATIENCE_MILLIS;
             if (env.nowMillis() >= dueMillis.computeIfAbsent(wait, _ -> env.nowMillis() + patienceMillis)) {
                 dueMillis.put(wait, LOGGED);
                 env.report(new ReplicaEvent.Waiting(wait));

@@ -19,7 +19,7 @@ import tideline.sync.wire.Message.WaitWanted;
  * Takes a current train back to a depot that it prefers, since depots' loads would otherwise drift apart with every restart.
  *
  * <p>The train asks those depots about once a minute, at a random moment, so that a depot's trains come back one by one. It
- * moves once the same run of a depot has said twice in a row that it is current and has no queue. A depot that has only just
+ * moves once the same boot of a depot has said twice in a row that it is current and has no queue. A depot that has only just
  * started, or that keeps failing, is therefore left alone.
  */
 final class DepotReturn {
@@ -48,9 +48,9 @@ final class DepotReturn {
      * One enquiry to each better depot.
      *
      * @param held by this train when it began
-     * @param readyRuns by address, the runs that had room for it
+     * @param readyBootIds by address, the boots that had room for it
      */
-    private record Round(ClockMap held, List<Link> enquiries, Map<String, Long> readyRuns) {
+    private record Round(ClockMap held, List<Link> enquiries, Map<String, Long> readyBootIds) {
         Round(ClockMap held) {
             this(held, new ArrayList<>(), new HashMap<>());
         }
@@ -63,7 +63,7 @@ final class DepotReturn {
     }
 
     /** @param mayMove whether the train is current, and has nothing that a move would waste */
-    void tick(List<Session> depots, boolean mayMove) {
+    void onTimer(List<Session> depots, boolean mayMove) {
         if (stay == null && depots.size() == 1 && !betterThan(depots.getFirst()).isEmpty()) {
             stay = new Stay(depots.getFirst());
         }
@@ -99,13 +99,13 @@ final class DepotReturn {
         String address = Objects.requireNonNull(link.address());
         if (quote.waitMillis() > 0 || quote.needsSnapshot() || link.name().equals(current.depot.name())) {
             link.drop("it would be no better");
-        } else if (Objects.equals(current.roundBefore.readyRuns().get(address), link.instance())) {
+        } else if (Objects.equals(current.roundBefore.readyBootIds().get(address), link.instance())) {
             env.report(new ReplicaEvent.MovedBack(current.depot.name(), link.name()));
             current.round.enquiries().remove(link);
             endEnquiries(current);
             dialler.adopt(link);
         } else {
-            current.round.readyRuns().put(address, link.instance());
+            current.round.readyBootIds().put(address, link.instance());
             link.drop("it will be asked again");
         }
     }
@@ -114,7 +114,7 @@ final class DepotReturn {
     void onUp(Session session) {
         if (stay instanceof Stay current
                 && session.link().address() instanceof String address
-                && current.roundBefore.readyRuns().containsKey(address)) {
+                && current.roundBefore.readyBootIds().containsKey(address)) {
             current.depot.link().drop("this train prefers " + session.name());
         }
     }

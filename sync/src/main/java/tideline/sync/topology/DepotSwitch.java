@@ -86,7 +86,7 @@ final class DepotSwitch {
     void onGreeted(Link link) {
         if (enquiries.contains(link) && waitingAt instanceof Session depot) {
             // The last writes that a frozen depot announced may never have left it.
-            boolean awaitsNothing = !depot.state().isLevel() || seemsFrozen(depot);
+            boolean awaitsNothing = !depot.state().isBootstrapped() || seemsFrozen(depot);
             link.send(new WaitWanted(
                     env.newest(), awaitsNothing ? ClockMap.EMPTY : depot.heard().awaited()));
         }
@@ -124,7 +124,7 @@ final class DepotSwitch {
      * A train gives a depot that is restoring a moment to take its writes and its answer, and then looks for another. It
      * also looks beyond a silent depot, long before that link would time out, unless a move would waste a partial snapshot.
      */
-    void tick(List<Session> depots) {
+    void onTimer(List<Session> depots) {
         if (!env.isDepot() && depots.size() == 1 && env.nowMillis() >= nextSearchMillis) {
             Session depot = depots.getFirst();
             boolean hasHandedOver = depot.state().isBriefed()
@@ -159,7 +159,7 @@ final class DepotSwitch {
 
     /** No wait is so long that a snapshot is better than a delta, while the delta has anything to bring. */
     private boolean isSooner(WaitQuoted quote, Session depot) {
-        if (!depot.state().isLevel() || (depot.isRestoring() && !quote.needsSnapshot())) {
+        if (!depot.state().isBootstrapped() || (depot.isRestoring() && !quote.needsSnapshot())) {
             return true;
         }
         if (seemsFrozen(depot)) {

@@ -46,10 +46,10 @@ public final class DepotTree implements StreamTree {
     private final Environment env;
     private final CatchUpPermit permit;
     private final BooleanSupplier relaysWrites;
-    private final PeerDepots fellows;
+    private final PeerDepots peerDepots;
     private final SlowDepots slow;
 
-    /** Names a tree whose root is here. It comes from the run, since two machines of one name would root two trees. */
+    /** Names a tree whose root is here. It comes from the boot, since two machines of one name would root two trees. */
     private final int ownId;
 
     private final List<Session> grafts = new ArrayList<>();
@@ -58,9 +58,9 @@ public final class DepotTree implements StreamTree {
     private int root;
 
     public DepotTree(
-            Environment env, CatchUpPermit permit, BooleanSupplier relaysWrites, PeerDepots fellows, long run) {
-        ownId = Long.hashCode(run);
-        this.fellows = fellows;
+            Environment env, CatchUpPermit permit, BooleanSupplier relaysWrites, PeerDepots peerDepots, long bootId) {
+        ownId = Long.hashCode(bootId);
+        this.peerDepots = peerDepots;
         this.slow = new SlowDepots(env);
         this.relaysWrites = relaysWrites;
         this.permit = permit;
@@ -75,13 +75,13 @@ public final class DepotTree implements StreamTree {
     }
 
     @Override
-    public void tick(List<Session> sessions) {
-        slow.tick(fellows.isLargeFleet() ? sessions : List.of());
+    public void onTimer(List<Session> sessions) {
+        slow.onTimer(peerDepots.isLargeFleet() ? sessions : List.of());
     }
 
     @Override
-    public Set<Long> slowRuns() {
-        return slow.runs();
+    public Set<Long> slowBootIds() {
+        return slow.boots();
     }
 
     @Override
@@ -117,7 +117,7 @@ public final class DepotTree implements StreamTree {
         TreeMap<String, Session> relaying = new TreeMap<>(depots);
         relaying.values().removeIf(depot -> !depot.state().relaysWrites());
         // In a small fleet, moving every depot's place costs little, and keeps the tree shallow.
-        if (relaysWrites.getAsBoolean() && fellows.isLargeFleet()) {
+        if (relaysWrites.getAsBoolean() && peerDepots.isLargeFleet()) {
             relaying.values().removeIf(slow::has);
             depots.values().removeIf(slow::has);
             if (parentByRoster(relaying) instanceof Session parent) {
@@ -136,7 +136,7 @@ public final class DepotTree implements StreamTree {
      * Null if no ancestor or elder sibling of one will do.
      */
     private @Nullable Session parentByRoster(Map<String, Session> relaying) {
-        List<String> names = fellows.names();
+        List<String> names = peerDepots.names();
         int fanOut = env.tuning().fanOut();
         int place = 0;
         while (place < names.size() && names.get(place).compareTo(env.name()) < 0) {

@@ -45,7 +45,7 @@ final class Dialler {
         @Nullable
         String lastFailure;
 
-        /** Whether it was this very run that last answered. A namesake is a peer like any other. */
+        /** Whether it was this very boot that last answered. A namesake is a peer like any other. */
         boolean isSelf;
 
         long instance;
@@ -103,7 +103,7 @@ final class Dialler {
     /**
      * The names of all but this replica itself.
      *
-     * @param nameAt for an address at which nobody has answered in this run
+     * @param nameAt for an address at which nobody has answered in this boot
      */
     Stream<String> peers(UnaryOperator<String> nameAt) {
         return routes.stream().filter(route -> !route.isSelf).map(route -> nameOf(route, nameAt));
@@ -174,7 +174,7 @@ final class Dialler {
         }
     }
 
-    /** @param isSelf whether it is this very run that has answered */
+    /** @param isSelf whether it is this very boot that has answered */
     void onGreeted(Link link, boolean isSelf) {
         for (Route route : routes) {
             if (route.attempts.contains(link)) {
@@ -255,7 +255,7 @@ final class Dialler {
         if (mayLeadElsewhere(route) && env.nowMillis() - route.answeredMillis >= RECHECK_MILLIS) {
             return false;
         }
-        // A namesake will not do, and nor will a link to the peer's earlier run that is still timing out.
+        // A namesake will not do, and nor will a link to the peer's earlier boot that is still timing out.
         return isLastAnswererChosen(route);
     }
 

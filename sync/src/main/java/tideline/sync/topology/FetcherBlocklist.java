@@ -38,7 +38,7 @@ final class FetcherBlocklist {
     }
 
     /** Relents only while writes are coming. An idle fleet has no bytes to save, and should stay at rest. */
-    void tick() {
+    void onTimer() {
         long nowMillis = env.nowMillis();
         long logEnd = env.log().extent().end();
         if (logEnd != lastLogEnd) {

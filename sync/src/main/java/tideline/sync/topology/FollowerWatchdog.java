@@ -3,7 +3,7 @@ package tideline.sync.topology;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.host.Environment;
 
 /**
@@ -14,7 +14,7 @@ import tideline.sync.host.Environment;
 final class FollowerWatchdog {
     private static final long DOWNLOAD_PATIENCE_MILLIS = 3_000;
 
-    /** An upload's receipt has the whole way to go, and then waits for a heartbeat. */
+    /** An upload's ack has the whole way to go, and then waits for a heartbeat. */
     private static final long UPLOAD_PATIENCE_MILLIS = 5_000;
 
     /** Writes that are awaited in one direction. Once they have all come, the latest take their place. */

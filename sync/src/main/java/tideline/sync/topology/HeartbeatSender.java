@@ -41,7 +41,7 @@ final class HeartbeatSender {
     }
 
     /** Positions say all that a streaming train needs, but depots need maps to find what the tree fails to bring. */
-    void tick(List<Session> sessions) {
+    void onTimer(List<Session> sessions) {
         nextTrainsMillis = Long.MIN_VALUE;
         long dueMillis = env.nowMillis() - MAP_INTERVAL_MILLIS;
         List<Session> due = sessions.stream()

@@ -65,7 +65,7 @@ final class LinkTable {
         return links.stream().anyMatch(link -> link.hasProceeded() && link.hello() != null && peer.test(link));
     }
 
-    /** Likewise for one run of one peer. It searches all links only if that one is not up. */
+    /** Likewise for one boot of one peer. It searches all links only if that one is not up. */
     boolean isChosen(String name, long instance) {
         for (Session session : byName.getOrDefault(name, List.of())) {
             if (session.link().instance() == instance) {

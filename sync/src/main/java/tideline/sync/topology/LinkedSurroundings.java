@@ -55,8 +55,8 @@ record LinkedSurroundings(
     }
 
     @Override
-    public Set<Long> slowRuns() {
-        return tree.slowRuns();
+    public Set<Long> slowBootIds() {
+        return tree.slowBootIds();
     }
 
     private boolean isExpected(String peer) {

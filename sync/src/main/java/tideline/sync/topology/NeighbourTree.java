@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.model.ReplicaEvent;
@@ -76,7 +76,7 @@ public final class NeighbourTree implements StreamTree {
                 canLog.getAsBoolean(),
                 sessions,
                 answeringDepot(sessions),
-                !stateTracker.memory().own().isLevel());
+                !stateTracker.memory().own().isBootstrapped());
         List<ParentCandidate> candidates =
                 candidatesAmong(sessions, fitness.asRoot().reachesDepot());
         phase = switch (phase) {
@@ -104,11 +104,11 @@ public final class NeighbourTree implements StreamTree {
     }
 
     @Override
-    public void tick(List<Session> sessions) {
+    public void onTimer(List<Session> sessions) {
         sessions.stream()
                 .filter(Session::isStreaming)
-                .forEach(session -> session.neighbouring().tick());
-        blocklist.tick();
+                .forEach(session -> session.neighbouring().onTimer());
+        blocklist.onTimer();
         if (phase instanceof OnTrial) {
             return;
         }

@@ -1,7 +1,7 @@
 package tideline.sync.topology;
 
 import tideline.clock.ClockMap;
-import tideline.sync.commit.Confirmations;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.host.Environment;
 
 /**

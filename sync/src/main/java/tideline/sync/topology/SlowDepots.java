@@ -25,7 +25,7 @@ final class SlowDepots {
 
     private final Environment env;
 
-    /** By run. */
+    /** By boot. */
     private final Map<Long, Long> slowUntilMillis = new TreeMap<>();
 
     SlowDepots(Environment env) {
@@ -33,14 +33,14 @@ final class SlowDepots {
     }
 
     boolean has(Session depot) {
-        return slowUntilMillis.containsKey(depot.run());
+        return slowUntilMillis.containsKey(depot.bootId());
     }
 
-    Set<Long> runs() {
+    Set<Long> boots() {
         return Collections.unmodifiableSet(slowUntilMillis.keySet());
     }
 
-    void tick(List<Session> sessions) {
+    void onTimer(List<Session> sessions) {
         long nowMillis = env.nowMillis();
         slowUntilMillis.values().removeIf(until -> until <= nowMillis);
         List<Session> depots = sessions.stream().filter(Session::isDepot).toList();
@@ -54,7 +54,7 @@ final class SlowDepots {
         for (Session depot : depots) {
             if (delayMillis(depot) > 3 * usualMillis + MARGIN_MILLIS
                     || unconfirmedMillis(depot) > 3 * usualMillis + CONFIRMING_MARGIN_MILLIS) {
-                slowUntilMillis.put(depot.run(), nowMillis + MEMORY_MILLIS);
+                slowUntilMillis.put(depot.bootId(), nowMillis + MEMORY_MILLIS);
             }
         }
     }

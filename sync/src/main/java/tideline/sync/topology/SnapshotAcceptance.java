@@ -42,7 +42,7 @@ final class SnapshotAcceptance {
         firstUpMillis = before.stream().anyMatch(Session::isDepot) ? firstUpMillis : env.nowMillis();
     }
 
-    void tick(List<Session> sessions) {
+    void onTimer(List<Session> sessions) {
         if (!firstOfferedMillis.isEmpty()) {
             firstOfferedMillis.values().removeIf(millis -> env.nowMillis() - millis > REMEMBERED_MILLIS);
             sessions.stream()

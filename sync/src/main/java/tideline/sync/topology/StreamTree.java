@@ -10,15 +10,15 @@ public interface StreamTree {
     void choose(List<Session> sessions);
 
     /** Called twice a second. */
-    default void tick(List<Session> sessions) {}
+    default void onTimer(List<Session> sessions) {}
 
     /** Equal on two depots if their chains of parents meet. */
     default int root() {
         return 0;
     }
 
-    /** The runs of the depots that answer far later than most. Only a depot of a large fleet finds any. */
-    default Set<Long> slowRuns() {
+    /** The boots of the depots that answer far later than most. Only a depot of a large fleet finds any. */
+    default Set<Long> slowBootIds() {
         return Set.of();
     }
 }

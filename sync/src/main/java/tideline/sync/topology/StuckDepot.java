@@ -32,7 +32,7 @@ final class StuckDepot {
     }
 
     /** @param isInstalling whether peers' writes are being held back on purpose */
-    void tick(List<Session> sessions, boolean isDiskFull, boolean isInstalling) {
+    void onTimer(List<Session> sessions, boolean isDiskFull, boolean isInstalling) {
         long nowMillis = env.nowMillis();
         roomSeenMillis = isDiskFull ? roomSeenMillis : nowMillis;
         boolean hasStalled = !isInstalling

@@ -33,7 +33,7 @@ final class TrainContacts {
     private final Function<String, Link> dial;
     private final Predicate<ClockMap> isHeldByDepots;
 
-    /** By address, in this run. */
+    /** By address, in this boot. */
     private final Map<String, String> greeted = new HashMap<>();
 
     private final List<Link> calls = new ArrayList<>();
@@ -58,7 +58,7 @@ final class TrainContacts {
         if (!env.isDepot()
                 && !link.isNeighbour()
                 && link.address() instanceof String address
-                && memory.own().isLevel()) {
+                && memory.own().isBootstrapped()) {
             greeted.put(address, link.name());
             memory.own().addContact(link.name());
         }
@@ -79,7 +79,7 @@ final class TrainContacts {
         }
     }
 
-    void tick(LinkTable links) {
+    void onTimer(LinkTable links) {
         if (!env.isDepot() && memory.own().isRestored()) {
             greet(links);
             dropLeavers(links);
@@ -111,7 +111,7 @@ final class TrainContacts {
             leaving.clear();
         }
         if (leaving.isEmpty()) {
-            // Until an address has answered in this run, any contact may be the one that is listed there.
+            // Until an address has answered in this boot, any contact may be the one that is listed there.
             boolean knowsItsDepots = greeted.keySet().containsAll(env.settings().peers());
             boolean knowsItsNeighbours = greeted.keySet().containsAll(listedNeighbours());
             memory.own().entry().contacts().stream()

@@ -8,7 +8,7 @@ import tideline.sync.roster.Roster;
 import tideline.sync.wire.Listing;
 
 /**
- * Raises the {@link FeatureLevel} once every member that is not retired supports the next one. Only a depot that is level
+ * Raises the {@link FeatureLevel} once every member that is not retired supports the next one. Only a depot that is bootstrapped
  * knows all the members. A writer that the roster lacks counts as a member that supports no level. On the loop.
  */
 final class LevelReview {

@@ -46,8 +46,8 @@ public final class Trust {
         waivers = new Waivers(env);
     }
 
-    /** Says what this replica supports. A depot that is level knows all the members, and raises the level if they all allow. */
-    public void tick(StateMemory memory) {
+    /** Says what this replica supports. A depot that is bootstrapped knows all the members, and raises the level if they all allow. */
+    public void onTimer(StateMemory memory) {
         OwnEntry own = memory.own();
         if (env.isDepot()) {
             depotsOutOfReach = memory.depotsOutOfReach();
@@ -56,7 +56,7 @@ public final class Trust {
         }
         waits = exchanges.stream().mapMulti(WaitSource::listWaits).distinct().toList();
         own.supportFeatureLevel(FeatureLevel.supported(env));
-        if (env.isDepot() && own.isLevel()) {
+        if (env.isDepot() && own.isBootstrapped()) {
             review.review(memory.roster());
         }
         if (!hasTicked && !env.isDepot() && level() == 0 && env.signatures() instanceof Signatures signatures) {

@@ -155,7 +155,7 @@ public final class UplinkScheduler {
     }
 
     /** Called twice a second. Measures the period that has passed, and tells those that wait where they stand. */
-    public void tick(StreamCount streams) {
+    public void onTimer(StreamCount streams) {
         long nowMillis = env.nowMillis();
         link.endPeriod(ranked, streams, nowMillis);
         interrupted.values().removeIf(each -> nowMillis - each.leftMillis() > AGE_KEPT_MILLIS);

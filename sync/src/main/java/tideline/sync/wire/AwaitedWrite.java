@@ -5,13 +5,13 @@ import tideline.base.bytes.FieldWriter;
 import tideline.clock.Tag;
 
 /**
- * A write that one run of a depot has announced, and that some replica has long been waiting for.
+ * A write that one boot of a depot has announced, and that some replica has long been waiting for.
  *
  * @param ageMillis how long ago that replica said so
  */
-public record AwaitedWrite(long run, Tag write, long ageMillis) {
+public record AwaitedWrite(long bootId, Tag write, long ageMillis) {
     void writeTo(FieldWriter out) {
-        out.number(1, run).value(2, write::writeTo).number(3, ageMillis);
+        out.number(1, bootId).value(2, write::writeTo).number(3, ageMillis);
     }
 
     static AwaitedWrite readFrom(FieldReader in) {

@@ -23,7 +23,7 @@ public record Family(char letter, Class<? extends Tagged> type, Reader reader) {
             new Family('H', HealthMessage.class, HealthMessage::read),
             new Family('N', NameMessage.class, NameMessage::read),
             new Family('P', ParcelMessage.class, ParcelMessage::read),
-            new Family('R', ReceiptMessage.class, ReceiptMessage::read),
+            new Family('R', IdempotencyRecordMessage.class, IdempotencyRecordMessage::read),
             new Family('S', StateMessage.class, StateMessage::read));
 
     /** Throws {@link MalformedException} for a kind that it does not know. See {@link Tagged#writeTo} for the base. */

@@ -84,18 +84,18 @@ public record Listing(String name, List<Member> disks, long retiredAt) {
         return disks.stream().mapToLong(Member::sequence).reduce(retiredAt, Math::max);
     }
 
-    /** The sequence of the retirement, or of an edition that belongs to no run if that is later. */
+    /** The sequence of the retirement, or of an edition that belongs to no boot if that is later. */
     public long givenUpAt() {
         return disks.stream()
-                .filter(disk -> disk.run() == 0)
+                .filter(disk -> disk.bootId() == 0)
                 .mapToLong(Member::sequence)
                 .reduce(retiredAt, Math::max);
     }
 
-    /** Whether the latest edition is that of a depot's {@link Member#run}, and no retirement has followed. */
-    public boolean wasLastEditedBy(long run) {
+    /** Whether the latest edition is that of a depot's {@link Member#bootId}, and no retirement has followed. */
+    public boolean wasLastEditedBy(long bootId) {
         long latest = sequence();
-        return run != 0 && disks.stream().anyMatch(disk -> disk.run() == run && disk.sequence() == latest);
+        return bootId != 0 && disks.stream().anyMatch(disk -> disk.bootId() == bootId && disk.sequence() == latest);
     }
 
     public long hash() {

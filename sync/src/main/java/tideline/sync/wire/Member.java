@@ -18,11 +18,11 @@ import tideline.sync.model.Role;
  * @param generation higher than that of any earlier disk that the member has heard of
  * @param sequence orders the editions of all the name's disks, and its retirements. It is at least the wall time, so that
  *     those which are made in ignorance of each other usually come in their true order too.
- * @param run a depot's {@link Message.Hello#instance}, so that each start makes a new edition. It is 0 for a
- *     train, and in an edition that must end the targets of every run.
- * @param isLevel whether this disk has once caught up with the fleet. It never becomes false again.
- * @param isCalling whether the roll call is open. Once the disk is level and the call is closed, neither changes.
- * @param awaitsPeers whether this is a depot that is not level, and has yet to hear from some peer that it lists
+ * @param bootId a depot's {@link Message.Hello#instance}, so that each start makes a new edition. It is 0 for a
+ *     train, and in an edition that must end the targets of every boot.
+ * @param isBootstrapped whether this disk has once caught up with the fleet. It never becomes false again.
+ * @param isCalling whether the roll call is open. Once the disk is bootstrapped and the call is closed, neither changes.
+ * @param awaitsPeers whether this is a depot that is not bootstrapped, and has yet to hear from some peer that it lists
  * @param featureLevel the highest that the member's release supports
  * @param certificate as a depot last saw it, or empty
  * @param contacts for a train, the members that it may have given writes to, sorted. A depot lists none.
@@ -37,8 +37,8 @@ public record Member(
         long disk,
         long generation,
         long sequence,
-        long run,
-        boolean isLevel,
+        long bootId,
+        boolean isBootstrapped,
         boolean isCalling,
         boolean awaitsPeers,
         int featureLevel,
@@ -55,13 +55,13 @@ public record Member(
     private static final int LONGEST_CERTIFICATE = 256;
 
     /** The entry that others write for a member which runs a release without a roster. */
-    public static Member standIn(String name, Role role, long sequence, long run, String certificate) {
+    public static Member standIn(String name, Role role, long sequence, long bootId, String certificate) {
         return new Member(
                 role,
                 standInDisk(name),
                 0,
                 sequence,
-                run,
+                bootId,
                 true,
                 false,
                 false,
@@ -87,18 +87,18 @@ public record Member(
 
     /** Whether the disk holds all that the name's earlier disks held, as far as the fleet can supply that. */
     public boolean isRestored() {
-        return isLevel && !isCalling;
+        return isBootstrapped && !isCalling;
     }
 
-    /** The next edition, as that run makes it. */
-    public Member after(long earlierSequence, long byRun) {
+    /** The next edition, as that boot makes it. */
+    public Member after(long earlierSequence, long byBootId) {
         return new Member(
                 role,
                 disk,
                 generation,
                 Math.min(MOST, earlierSequence + 1),
-                byRun,
-                isLevel,
+                byBootId,
+                isBootstrapped,
                 isCalling,
                 awaitsPeers,
                 featureLevel,
@@ -114,8 +114,8 @@ public record Member(
                 .number(2, disk)
                 .number(3, generation)
                 .number(4, sequence)
-                .number(5, run)
-                .flag(7, isLevel)
+                .number(5, bootId)
+                .flag(7, isBootstrapped)
                 .flag(8, isCalling)
                 .flag(6, awaitsPeers)
                 .number(9, featureLevel)

@@ -38,7 +38,7 @@ public sealed interface ParcelMessage extends Message.Tagged {
     }
 
     /**
-     * Names unsettled writes that the sender keeps, and may bring some of them. The next offer waits for a {@link Receipt}.
+     * Names unsettled writes that the sender keeps, and may bring some of them. The next offer waits for a {@link ParcelAck}.
      *
      * @param parked those of them that the sender has not logged
      * @param parcels each with its needs as changes from those of the last parcel that the receiver took on this link
@@ -75,7 +75,7 @@ public sealed interface ParcelMessage extends Message.Tagged {
      * @param creditBytes how much the next offer may bring. One block may be larger, if it comes alone.
      * @param waivesParcels whether it is the fleet's only depot and has no room for them. Installing a snapshot settles its writes.
      */
-    record Receipt(
+    record ParcelAck(
             TickSet kept,
             ClockMap logged,
             ClockMap settled,
@@ -110,7 +110,7 @@ public sealed interface ParcelMessage extends Message.Tagged {
                         readTicks(in, 2),
                         in.values(3, Offer.MOST_PARCELS, bytes -> bytes.raw(bytes.remaining())));
             case 3 ->
-                new Receipt(
+                new ParcelAck(
                         readTicks(in, 1),
                         in.value(2, ClockMap::readFrom),
                         in.value(3, ClockMap::readFrom),

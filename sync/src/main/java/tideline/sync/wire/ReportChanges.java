@@ -13,7 +13,7 @@ import tideline.clock.Clock;
  * @param edition what the report has reached with these
  * @param after the sequence that they follow, which is 0 if they are the whole
  * @param staleMillis how long ago the depot was last known to stand by its report
- * @param inherited the reports of the depot's earlier runs that this one replaces
+ * @param inherited the reports of the depot's earlier boots that this one replaces
  */
 public record ReportChanges(
         String depot,
@@ -30,7 +30,7 @@ public record ReportChanges(
 
     private static final long MAX_SEQUENCE = 1L << 60;
 
-    /** @param instance the run of a depot that made the report, as in its {@link Message.Hello} */
+    /** @param instance the boot of a depot that made the report, as in its {@link Message.Hello} */
     public record Edition(long instance, long sequence) {
         void writeTo(ByteWriter out) {
             out.fixedLong(instance).varLong(sequence);

@@ -23,14 +23,14 @@ public sealed interface StateMessage extends Message.Tagged {
      * @param sequence that of the sender's own {@link Listing}
      * @param relaysWrites false for a depot that is still catching up, and so must be nobody's parent
      * @param linkedDepots between depots: those that the sender hears, and whose targets it therefore has first-hand
-     * @param linkedRuns the {@link Member#run} of each of those depots; empty from a release that does not say
+     * @param linkedBootIds the {@link Member#bootId} of each of those depots; empty from a release that does not say
      * @param awaitsOthers whether a train has a target that is not the receiver's own
      * @param yourCertificate from a depot: the receiver's, for its entry in the roster
-     * @param awaitedRuns from a train: those that gave its targets, other than the receiver's
-     * @param endedRuns to a train: those of them that have ended; null from a release that does not say
-     * @param keepsReceipts whether the sender takes a {@link ReceiptMessage}
+     * @param awaitedBoots from a train: those that gave its targets, other than the receiver's
+     * @param endedBootIds to a train: those of them that have ended; null from a release that does not say
+     * @param keepsIdempotencyRecords whether the sender takes a {@link IdempotencyRecordMessage}
      * @param gathers whether the sender takes a {@link GatherMessage}
-     * @param awaitedWrites to a depot, which passes each on towards the run that announced it
+     * @param awaitedWrites to a depot, which passes each on towards the boot that announced it
      * @param takesShares between depots: whether the sender's fleet is large, so that it takes {@link ShareMoved}. A link can be
      *     far only if both ends say so. Its {@code linkedDepots} then include those that are silent.
      */
@@ -38,12 +38,12 @@ public sealed interface StateMessage extends Message.Tagged {
             long sequence,
             boolean relaysWrites,
             List<String> linkedDepots,
-            List<Long> linkedRuns,
+            List<Long> linkedBootIds,
             boolean awaitsOthers,
             String yourCertificate,
-            List<AwaitedRun> awaitedRuns,
-            @Nullable List<Long> endedRuns,
-            boolean keepsReceipts,
+            List<AwaitedBoot> awaitedBoots,
+            @Nullable List<Long> endedBootIds,
+            boolean keepsIdempotencyRecords,
             boolean gathers,
             List<AwaitedWrite> awaitedWrites,
             boolean takesShares)
@@ -53,22 +53,22 @@ public sealed interface StateMessage extends Message.Tagged {
                 long sequence,
                 boolean relaysWrites,
                 List<String> linkedDepots,
-                List<Long> linkedRuns,
+                List<Long> linkedBootIds,
                 boolean awaitsOthers,
                 String yourCertificate,
-                List<AwaitedRun> awaitedRuns,
-                @Nullable List<Long> endedRuns,
+                List<AwaitedBoot> awaitedBoots,
+                @Nullable List<Long> endedBootIds,
                 List<AwaitedWrite> awaitedWrites,
                 boolean takesShares) {
             this(
                     sequence,
                     relaysWrites,
                     linkedDepots,
-                    linkedRuns,
+                    linkedBootIds,
                     awaitsOthers,
                     yourCertificate,
-                    awaitedRuns,
-                    endedRuns,
+                    awaitedBoots,
+                    endedBootIds,
                     true,
                     true,
                     awaitedWrites,
@@ -80,14 +80,14 @@ public sealed interface StateMessage extends Message.Tagged {
                 long sequence,
                 boolean relaysWrites,
                 List<String> linkedDepots,
-                List<Long> linkedRuns,
+                List<Long> linkedBootIds,
                 boolean awaitsOthers,
                 String yourCertificate) {
             this(
                     sequence,
                     relaysWrites,
                     linkedDepots,
-                    linkedRuns,
+                    linkedBootIds,
                     awaitsOthers,
                     yourCertificate,
                     List.of(),
@@ -100,18 +100,18 @@ public sealed interface StateMessage extends Message.Tagged {
 
         /** As it is sent at this time. */
         public Standing sentAt(long nowMillis, String certificate) {
-            List<AwaitedRun> relative =
-                    awaitedRuns.stream().map(each -> each.shifted(-nowMillis)).toList();
+            List<AwaitedBoot> relative =
+                    awaitedBoots.stream().map(each -> each.shifted(-nowMillis)).toList();
             return new Standing(
                     sequence,
                     relaysWrites,
                     linkedDepots,
-                    linkedRuns,
+                    linkedBootIds,
                     awaitsOthers,
                     certificate,
                     relative,
-                    endedRuns,
-                    keepsReceipts,
+                    endedBootIds,
+                    keepsIdempotencyRecords,
                     gathers,
                     awaitedWrites,
                     takesShares);
@@ -128,12 +128,12 @@ public sealed interface StateMessage extends Message.Tagged {
                     .flag(2, relaysWrites)
                     .values(3, linkedDepots, (name, to) -> to.string(name))
                     .string(4, yourCertificate)
-                    .values(5, linkedRuns, (run, to) -> to.fixedLong(run))
+                    .values(5, linkedBootIds, (bootId, to) -> to.fixedLong(bootId))
                     .flag(6, awaitsOthers)
-                    .flag(7, keepsReceipts)
-                    .groups(8, awaitedRuns, AwaitedRun::writeTo);
-            if (endedRuns != null) {
-                out.flag(9, true).values(10, endedRuns, (run, to) -> to.fixedLong(run));
+                    .flag(7, keepsIdempotencyRecords)
+                    .groups(8, awaitedBoots, AwaitedBoot::writeTo);
+            if (endedBootIds != null) {
+                out.flag(9, true).values(10, endedBootIds, (bootId, to) -> to.fixedLong(bootId));
             }
             out.groups(11, awaitedWrites, AwaitedWrite::writeTo)
                     .flag(12, gathers)
@@ -258,7 +258,7 @@ public sealed interface StateMessage extends Message.Tagged {
                         in.values(5, Membership.MOST_DEPOTS, ByteReader::fixedLong),
                         in.flag(6),
                         Member.readCertificate(in, 4),
-                        in.groups(8, Membership.MOST_DEPOTS, AwaitedRun::readFrom),
+                        in.groups(8, Membership.MOST_DEPOTS, AwaitedBoot::readFrom),
                         in.flag(9) ? in.values(10, Membership.MOST_DEPOTS, ByteReader::fixedLong) : null,
                         in.flag(7),
                         in.flag(12),

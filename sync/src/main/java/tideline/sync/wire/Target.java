@@ -9,28 +9,28 @@ import tideline.clock.ClockMap;
  * Writes that a member has announced, and that a replica must hold before it is current.
  *
  * @param sequence that of the holder's {@link Listing} when it announced them
- * @param run the {@link Member#run} of the depot that announced them. It is 0 for a train, or if an earlier release saved or
+ * @param bootId the {@link Member#bootId} of the depot that announced them. It is 0 for a train, or if an earlier release saved or
  *     relayed the target.
  * @param certificate the holder's, whose revocation ends the target too
  */
-public record Target(String holder, long sequence, long run, String certificate, ClockMap writes) {
+public record Target(String holder, long sequence, long bootId, String certificate, ClockMap writes) {
     /** In place of a sequence that an earlier release did not save. The replica then takes the time of its start. */
     public static final long UNDATED = Member.MOST;
 
     public Target with(ClockMap otherWrites) {
-        return new Target(holder, sequence, run, certificate, otherWrites);
+        return new Target(holder, sequence, bootId, certificate, otherWrites);
     }
 
-    /** Whether one run of the holder is known to have announced both. */
-    public boolean isOfSameRunAs(Target other) {
-        return (run == 0 || other.run == 0) ? sequence == other.sequence : run == other.run;
+    /** Whether one boot of the holder is known to have announced both. */
+    public boolean isOfSameBootAs(Target other) {
+        return (bootId == 0 || other.bootId == 0) ? sequence == other.sequence : bootId == other.bootId;
     }
 
-    /** For two targets of the same run. */
+    /** For two targets of the same boot. */
     public Target union(Target other) {
-        long knownRun = run == 0 ? other.run : run;
+        long knownBootId = bootId == 0 ? other.bootId : bootId;
         return new Target(
-                holder, Math.max(sequence, other.sequence), knownRun, certificate, writes.union(other.writes));
+                holder, Math.max(sequence, other.sequence), knownBootId, certificate, writes.union(other.writes));
     }
 
     /** @param base a map that the reader has too */
@@ -39,7 +39,7 @@ public record Target(String holder, long sequence, long run, String certificate,
                 .number(2, sequence)
                 .string(3, certificate)
                 .value(4, to -> writes.writeChanges(base, to))
-                .number(5, run);
+                .number(5, bootId);
     }
 
     public static Target readFrom(FieldReader in, ClockMap base) {

@@ -24,7 +24,7 @@ class RevertDetectorTest implements Loop {
 
     @Test
     void aReplicaThatNeverStopsStallingOpensAboutOneClockADay() {
-        detector.tick();
+        detector.onTimer();
         int clocks = 0;
         while (nowMillis < 30 * DAY_MILLIS) {
             clocks += opensAClockAfter(10_000) ? 1 : 0;
@@ -34,7 +34,7 @@ class RevertDetectorTest implements Loop {
 
     @Test
     void calmDaysMakeShortGapsCountAgain() {
-        detector.tick();
+        detector.onTimer();
         assertTrue(opensAClockAfter(3_000));
         assertFalse(opensAClockAfter(3_000));
 
@@ -46,7 +46,7 @@ class RevertDetectorTest implements Loop {
 
     private boolean opensAClockAfter(long millis) {
         nowMillis += millis;
-        detector.tick();
+        detector.onTimer();
         boolean isSpent = clock.isSpent();
         clock.replace(7);
         return isSpent;

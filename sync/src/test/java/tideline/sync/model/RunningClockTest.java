@@ -40,15 +40,15 @@ class RunningClockTest {
         clock.review(5);
 
         assertFalse(clock.isSpent());
-        assertTrue(clock.isOfThisRun(7));
+        assertTrue(clock.isOfThisBoot(7));
     }
 
     @Test
     void afterASignOfARevertOthersMayKnowMoreOfItThanThisProcessDoes() {
-        clock.doubtRun();
+        clock.doubtBoot();
 
         assertTrue(clock.isSpent());
-        assertFalse(clock.isOfThisRun(7));
+        assertFalse(clock.isOfThisBoot(7));
     }
 
     private static CausalContext through(long tick) {

@@ -42,11 +42,11 @@ class RollCallsTest {
     void anAnswerCountsOnlyOnceItsWritesAreReadableEvenIfItsSenderHasLeft() {
         ClockMap writes = ClockMap.of(List.of(new Tag(1, 5)));
         offerFromNear(1, writes);
-        calls.tick(_ -> false);
+        calls.onTimer(_ -> false);
         awaits("depot-2", "near");
 
         readable = writes;
-        calls.tick(_ -> false);
+        calls.onTimer(_ -> false);
 
         awaits("depot-2");
     }
@@ -127,13 +127,13 @@ class RollCallsTest {
         }
 
         readable = writes;
-        calls.tick(_ -> true);
+        calls.onTimer(_ -> true);
 
         awaits("depot-2");
     }
 
-    private void offerFromNear(long run, ClockMap writes) {
-        calls.offer("near", run, new Answers(List.of(new Answer(CALL, 30, true)), writes));
+    private void offerFromNear(long bootId, ClockMap writes) {
+        calls.offer("near", bootId, new Answers(List.of(new Answer(CALL, 30, true)), writes));
     }
 
     private void awaits(String... names) {

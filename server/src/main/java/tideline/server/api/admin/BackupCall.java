@@ -41,7 +41,8 @@ public final class BackupCall {
             try (var source = BackupSource.open(storage.store(), storage.outbox())) {
                 replica.noteBackedUp(source.writes());
                 ClockMap map = source.snapshot().map();
-                var receipts = replica.receipts().readThoseOf(new CausalContext(storage.lineage(), source.writes()));
+                var idempotencyRecords =
+                        replica.idempotencyRecords().readThoseOf(new CausalContext(storage.lineage(), source.writes()));
                 BackupProofs proofs = replica.backupProofs();
                 BackupWriter.write(
                         new BackupHeader(
@@ -51,7 +52,7 @@ public final class BackupCall {
                                 map,
                                 true,
                                 revocations.get(),
-                                receipts,
+                                idempotencyRecords,
                                 proofs.signedMaps(map),
                                 FeatureLevel.reached(storage.outbox().root())),
                         source,

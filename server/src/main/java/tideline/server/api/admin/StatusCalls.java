@@ -29,7 +29,7 @@ public record StatusCalls(BlockingReplica replica, Metrics metrics) {
         return StateHeader.stamp(answer, status.state());
     }
 
-    /** Healthy means able to save a write. A train in a tunnel is healthy, and restarting it would mend nothing. */
+    /** Healthy means able to save a write. A train in a tunnel is healthy, and restarting it would repair nothing. */
     public Response health() throws IOException {
         ReplicaState state = replica.state();
         if (replica.haveWritesStalled()) {

@@ -26,8 +26,10 @@ import tideline.server.http.Request;
 import tideline.server.net.ThreadedLoop;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.Replica;
-import tideline.sync.commit.ReceiptFile;
+import tideline.sync.commit.IdempotencyRecordFile;
 import tideline.sync.host.Storage;
+import tideline.sync.idempotency.RetryWindow;
+import tideline.sync.idempotency.ReturnedIdempotencyRecords;
 import tideline.sync.model.ClockMaps;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.LossOutcome;
@@ -36,8 +38,6 @@ import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Wait;
 import tideline.sync.model.WriteOutcome;
-import tideline.sync.receipts.RetryWindow;
-import tideline.sync.receipts.ReturnedReceipts;
 import tideline.sync.trust.BackupProofs;
 
 /** The replica as a request's thread sees it: each call crosses to the loop, and blocks until there is an answer. */
@@ -98,12 +98,12 @@ public final class BlockingReplica {
         return storage;
     }
 
-    public ReceiptFile receipts() {
-        return replica.receipts();
+    public IdempotencyRecordFile idempotencyRecords() {
+        return replica.idempotencyRecords();
     }
 
-    public ReturnedReceipts returnedReceipts() {
-        return replica.returnedReceipts();
+    public ReturnedIdempotencyRecords returnedIdempotencyRecords() {
+        return replica.returnedIdempotencyRecords();
     }
 
     public Optional<RetryWindow.Open> retryWindow() {

@@ -12,10 +12,10 @@ import tideline.clock.TickSet;
 import tideline.log.outbox.Outbox;
 import tideline.record.origin.CopiedRun;
 import tideline.server.http.Problem;
-import tideline.sync.commit.Receipt;
+import tideline.sync.commit.IdempotencyRecord;
 import tideline.sync.refill.CopyFinder;
 
-/** Decides whether any attempt that left a receipt was saved, and refuses the retry while nobody can tell. Thread-safe. */
+/** Decides whether any attempt that left an idempotency record was saved, and refuses the retry while nobody can tell. Thread-safe. */
 final class EarlierAttempts {
     private final Lineage lineage;
     private final Outbox outbox;
@@ -27,9 +27,9 @@ final class EarlierAttempts {
         copies = new CopyFinder(lineage);
     }
 
-    /** A crash may have come between a receipt and its writes. They may also be lost for now, and come back. */
+    /** A crash may have come between an idempotency record and its writes. They may also be lost for now, and come back. */
     @Nullable
-    List<Tag> savedAmong(List<Receipt> attempts, ClockMap logged, boolean mayRegainWrites) {
+    List<Tag> savedAmong(List<IdempotencyRecord> attempts, ClockMap logged, boolean mayRegainWrites) {
         var held = new CausalContext(lineage, logged);
         // A blind write is saved once it is parked, unless a power cut could still take its parcel.
         boolean mayLoseParcels = outbox.mayLoseLastChange();
@@ -37,7 +37,7 @@ final class EarlierAttempts {
             held.add(outbox.lastTags());
         }
         List<Tag> saved = attempts.stream()
-                .flatMap(receipt -> heldTagsOf(receipt, held).stream())
+                .flatMap(idempotencyRecord -> heldTagsOf(idempotencyRecord, held).stream())
                 .findFirst()
                 .orElse(null);
         if (saved == null && mayRegainWrites) {
@@ -51,14 +51,14 @@ final class EarlierAttempts {
     }
 
     /** Empty unless all its writes are held. One that {@code accept-loss} has reissued goes by its copy's tag. */
-    private Optional<List<Tag>> heldTagsOf(Receipt receipt, CausalContext held) {
+    private Optional<List<Tag>> heldTagsOf(IdempotencyRecord idempotencyRecord, CausalContext held) {
         List<CopiedRun> reissued = List.of();
-        if (!held.covers(receipt.lastTag())) {
+        if (!held.covers(idempotencyRecord.lastTag())) {
             var originals = new TickSet();
-            receipt.runs().forEach(run -> originals.add(receipt.clock(), run.first(), run.last()));
+            idempotencyRecord.runs().forEach(run -> originals.add(idempotencyRecord.clock(), run.first(), run.last()));
             reissued = copies.runsOf(originals, held);
         }
-        List<Tag> tags = new ArrayList<>(receipt.tags());
+        List<Tag> tags = new ArrayList<>(idempotencyRecord.tags());
         for (CopiedRun run : reissued) {
             tags.replaceAll(tag -> run.hasCopyOf(tag) ? run.lastCopyUpTo(tag.tick()) : tag);
         }

@@ -19,16 +19,16 @@ import tideline.server.api.json.KeysKeptHeader;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
 import tideline.server.http.Response;
-import tideline.sync.commit.Receipt;
-import tideline.sync.commit.ReceiptFile;
-import tideline.sync.receipts.RetryWindow;
+import tideline.sync.commit.IdempotencyRecord;
+import tideline.sync.commit.IdempotencyRecordFile;
+import tideline.sync.idempotency.RetryWindow;
 
 /**
  * Gives a request that comes again, with the same {@code Idempotency-Key} and the same edits, the tags that it got the
  * first time. A browser resends a request, unseen, when its connection is reset. The copy would be a second write, or
  * would fail its own condition.
  *
- * <p>Keys outlive a restart, in the {@link ReceiptFile}, but the oldest give way. So a refusal says how far back they
+ * <p>Keys outlive a restart, in the {@link IdempotencyRecordFile}, but the oldest give way. So a refusal says how far back they
  * surely reach, and a client that first sent its request before then knows that it may have been saved.
  *
  * <p>A disk that may lack keys refuses an unknown one during its {@link RetryWindow}, unless the request names this disk.
@@ -49,8 +49,8 @@ public final class RepeatedWrites {
 
     private final BlockingReplica replica;
     private final Map<String, CompletableFuture<Boolean>> underWay = new ConcurrentHashMap<>();
-    private final KeptReceipts receipts;
-    private final EarlierReceipts earlier;
+    private final KeptIdempotencyRecords idempotencyRecords;
+    private final EarlierIdempotencyRecords earlier;
     private final EarlierAttempts earlierAttempts;
 
     /** How many requests that are being served have each hash of a key. */
@@ -58,10 +58,10 @@ public final class RepeatedWrites {
 
     public RepeatedWrites(BlockingReplica replica) {
         this.replica = replica;
-        receipts = new KeptReceipts(
-                replica.receipts(),
+        idempotencyRecords = new KeptIdempotencyRecords(
+                replica.idempotencyRecords(),
                 replica.retryWindow().map(RetryWindow.Open::ageMillis).orElse(0L));
-        earlier = new EarlierReceipts(replica.storage());
+        earlier = new EarlierIdempotencyRecords(replica.storage());
         earlierAttempts = new EarlierAttempts(
                 replica.storage().lineage(), replica.storage().outbox());
     }
@@ -105,19 +105,21 @@ public final class RepeatedWrites {
             twin.join();
         }
         try {
-            // It comes first, since it closes when receipts that could not be read are back.
+            // It comes first, since it closes when idempotency records that could not be read are back.
             Optional<RetryWindow.Open> window = replica.retryWindow();
-            List<Receipt> underKey = new ArrayList<>(receipts.under(keyHash));
-            underKey.addAll(replica.returnedReceipts().startingWith(keyHash));
-            List<Receipt> attempts = new ArrayList<>(earlier.matching(keyHash, edits, underKey));
-            underKey.stream().filter(receipt -> receipt.key().equals(identity)).forEach(attempts::add);
+            List<IdempotencyRecord> underKey = new ArrayList<>(idempotencyRecords.under(keyHash));
+            underKey.addAll(replica.returnedIdempotencyRecords().startingWith(keyHash));
+            List<IdempotencyRecord> attempts = new ArrayList<>(earlier.matching(keyHash, edits, underKey));
+            underKey.stream()
+                    .filter(idempotencyRecord -> idempotencyRecord.key().equals(identity))
+                    .forEach(attempts::add);
             if (!attempts.isEmpty() && savedAmong(attempts) instanceof List<Tag> saved) {
                 return saved;
             }
             window.ifPresent(open -> requireNewKey(call, open));
             List<Tag> tags = saving.run(identity);
             if (!tags.isEmpty()) {
-                receipts.add(Receipt.of(identity, tags));
+                idempotencyRecords.add(IdempotencyRecord.of(identity, tags));
             }
             return tags;
         } finally {
@@ -141,7 +143,7 @@ public final class RepeatedWrites {
         }
     }
 
-    private @Nullable List<Tag> savedAmong(List<Receipt> attempts) {
+    private @Nullable List<Tag> savedAmong(List<IdempotencyRecord> attempts) {
         // This comes first, since writes that were missing are logged before it changes.
         boolean mayRegainWrites = replica.mayRegainWrites();
         ClockMap logged = replica.storage().log().extent().newest();
@@ -151,12 +153,13 @@ public final class RepeatedWrites {
 
     private Problem withReach(Problem refusal, String keyHash) {
         boolean isCopy = uses.getOrDefault(keyHash, 0) > 1
-                || receipts.has(keyHash)
-                || !replica.returnedReceipts().startingWith(keyHash).isEmpty();
+                || idempotencyRecords.has(keyHash)
+                || !replica.returnedIdempotencyRecords().startingWith(keyHash).isEmpty();
         // A request that has come as far as the window is known not to be the copy of one that this disk has saved.
         boolean vouches = !isCopy || refusal.headers().containsKey(DiskIdHeader.NAME);
         long ageMillis = replica.retryWindow().map(RetryWindow.Open::ageMillis).orElse(Long.MAX_VALUE);
         return refusal.withHeader(
-                KeysKeptHeader.NAME, Long.toString(vouches ? Math.min(ageMillis, receipts.reachMillis()) : 0));
+                KeysKeptHeader.NAME,
+                Long.toString(vouches ? Math.min(ageMillis, idempotencyRecords.reachMillis()) : 0));
     }
 }

@@ -16,7 +16,7 @@ import tideline.record.Precondition;
 import tideline.server.api.json.CanonicalJson;
 
 /**
- * The text by which a receipt knows a request and its retries: a hash of the key, and then one of the edits, so that a key
+ * The text by which an idempotency record knows a request and its retries: a hash of the key, and then one of the edits, so that a key
  * which is used again for another write does not make that write pass for saved.
  */
 final class RequestIdentity {
@@ -31,7 +31,7 @@ final class RequestIdentity {
         return keyHash + MEANING_MARK + hashOf(edits.stream().map(RequestIdentity::canonical));
     }
 
-    /** As earlier builds made it. See {@link EarlierReceipts}. */
+    /** As earlier builds made it. See {@link EarlierIdempotencyRecords}. */
     static String bySpelling(String keyHash, List<Edit> edits) {
         return keyHash + hashOf(edits.stream());
     }

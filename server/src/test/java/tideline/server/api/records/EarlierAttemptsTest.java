@@ -19,7 +19,7 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Blocks;
 import tideline.server.http.Problem;
-import tideline.sync.commit.Receipt;
+import tideline.sync.commit.IdempotencyRecord;
 import tideline.testkit.MemoryDisk;
 
 class EarlierAttemptsTest {
@@ -44,14 +44,15 @@ class EarlierAttemptsTest {
         List<Tag> tags = List.of(new Tag(CLOCK.id(), 2));
         assertEquals(tags, outbox.lastTags().heads());
         var attempts = new EarlierAttempts(lineage, outbox);
-        List<Receipt> receipts = List.of(Receipt.of("k", tags));
+        List<IdempotencyRecord> idempotencyRecords = List.of(IdempotencyRecord.of("k", tags));
 
-        Problem refusal = assertThrows(Problem.class, () -> attempts.savedAmong(receipts, ClockMap.EMPTY, false));
+        Problem refusal =
+                assertThrows(Problem.class, () -> attempts.savedAmong(idempotencyRecords, ClockMap.EMPTY, false));
         assertEquals(503, refusal.status());
 
         disk.lackRoomFor(_ -> false);
-        outbox.mend();
-        assertEquals(tags, attempts.savedAmong(receipts, ClockMap.EMPTY, false));
+        outbox.repair();
+        assertEquals(tags, attempts.savedAmong(idempotencyRecords, ClockMap.EMPTY, false));
     }
 
     private List<Parcel> parcelOf(long tick) {

@@ -29,9 +29,9 @@ import tideline.server.TestServer;
 import tideline.server.TestServer.Answer;
 import tideline.server.backup.BackupReader;
 import tideline.server.offline.Restore;
-import tideline.sync.commit.Receipt;
-import tideline.sync.commit.ReceiptFile;
-import tideline.sync.commit.ReceiptFrames;
+import tideline.sync.commit.IdempotencyRecord;
+import tideline.sync.commit.IdempotencyRecordFile;
+import tideline.sync.commit.IdempotencyRecordFrames;
 
 /** A retry gets the tags of its first attempt, whatever has become of its spelling or of the replica. */
 class KeyedRetriesTest {
@@ -57,7 +57,7 @@ class KeyedRetriesTest {
     }
 
     @Test
-    void afterAnUpgradeFromReceiptsThatHashedTheSpelling() throws Exception {
+    void afterAnUpgradeFromIdempotencyRecordsThatHashedTheSpelling() throws Exception {
         String first;
         List<Tag> tags;
         try (var depot = TestServer.depot(dir, "depot-1")) {
@@ -66,7 +66,9 @@ class KeyedRetriesTest {
         }
         var fields = List.of(Field.of("b", "{\"y\":1,\"x\":[2,3]}"), Field.of("a", "4"));
         var edit = new Edit(Op.PUT, Merge.KEEP, new Key("c", "1"), fields, List.of());
-        leave("depot-1", Receipt.of(RequestIdentity.bySpelling(RequestIdentity.hashOfKey("k"), List.of(edit)), tags));
+        leave(
+                "depot-1",
+                IdempotencyRecord.of(RequestIdentity.bySpelling(RequestIdentity.hashOfKey("k"), List.of(edit)), tags));
 
         try (var depot = TestServer.depot(dir, "depot-1")) {
             assertEquals(first, put(depot, BODY).tag());
@@ -76,8 +78,8 @@ class KeyedRetriesTest {
     }
 
     @Test
-    void aRestoringTrainSavesARequestThatAKillCutOffAfterItsReceipt() throws Exception {
-        leaveTrainWithAReceiptForAnUnloggedWrite();
+    void aRestoringTrainSavesARequestThatAKillCutOffAfterItsIdempotencyRecord() throws Exception {
+        leaveTrainWithAnIdempotencyRecordForAnUnloggedWrite();
 
         try (var train = TestServer.train(dir, "train-1", NO_DEPOT)) {
             assertEquals("restoring", putAsNew(train).expect(200).header("Tideline-State"));
@@ -86,7 +88,7 @@ class KeyedRetriesTest {
 
     @Test
     void butNotOnACopyOfItsFolderWhoseOriginalMayHaveSavedIt(@TempDir Path other) throws Exception {
-        leaveTrainWithAReceiptForAnUnloggedWrite();
+        leaveTrainWithAnIdempotencyRecordForAnUnloggedWrite();
         FileTrees.copy(dir.resolve("train-1"), other.resolve("train-1"));
 
         try (var train = TestServer.train(other, "train-1", NO_DEPOT)) {
@@ -182,10 +184,15 @@ class KeyedRetriesTest {
     @Test
     void aRefusalVouchesForNothingIfAPeerHasGivenItsKeyBack() throws Exception {
         TestServer.train(dir, "train-1", NO_DEPOT).close();
-        Receipt receipt = receiptFor(new Tag(77, 1));
-        byte[] copy = new ByteWriter().sized(receipt.toBytes()).signedLong(0).toBytes();
+        IdempotencyRecord idempotencyRecord = idempotencyRecordFor(new Tag(77, 1));
+        byte[] copy = new ByteWriter()
+                .sized(idempotencyRecord.toBytes())
+                .signedLong(0)
+                .toBytes();
         new FileDisk(dir.resolve("train-1/log"))
-                .replace(ReceiptFile.RETURNED, ReceiptFrames.framed(List.of(new ReceiptFrames.Frame(copy))));
+                .replace(
+                        IdempotencyRecordFile.RETURNED,
+                        IdempotencyRecordFrames.framed(List.of(new IdempotencyRecordFrames.Frame(copy))));
 
         try (var train = TestServer.train(dir, "train-1", NO_DEPOT)) {
             assertEquals("0", put(train, "{}").expect(503).header("Tideline-Keys-Kept-Millis"));
@@ -213,28 +220,32 @@ class KeyedRetriesTest {
         try (var train = TestServer.train(dir, "train-1", NO_DEPOT)) {
             train.storage().outbox().keep(List.of(Parcel.of(ClockMap.EMPTY, Blocks.encode(List.of(write), oldDisk))));
         }
-        ReceiptFile.restore(new FileDisk(dir.resolve("train-1/log")), List.of(receiptFor(tag)));
+        IdempotencyRecordFile.restore(new FileDisk(dir.resolve("train-1/log")), List.of(idempotencyRecordFor(tag)));
         return TestServer.train(dir, "train-1");
     }
 
     /** For a put of an empty record. */
-    private static Receipt receiptFor(Tag tag) {
+    private static IdempotencyRecord idempotencyRecordFor(Tag tag) {
         var edit = new Edit(Op.PUT, Merge.KEEP, new Key("c", "1"), List.of(), List.of());
-        return Receipt.of(RequestIdentity.byMeaning(RequestIdentity.hashOfKey("k"), List.of(edit)), List.of(tag));
+        return IdempotencyRecord.of(
+                RequestIdentity.byMeaning(RequestIdentity.hashOfKey("k"), List.of(edit)), List.of(tag));
     }
 
-    private void leaveTrainWithAReceiptForAnUnloggedWrite() throws Exception {
+    private void leaveTrainWithAnIdempotencyRecordForAnUnloggedWrite() throws Exception {
         Tag last;
         try (var train = TestServer.train(dir, "train-1", NO_DEPOT)) {
             train.put("/v1/records/c/other", "{}").expect(200);
             last = train.storage().store().applied().heads().getFirst();
         }
-        leave("train-1", receiptFor(new Tag(last.clock(), last.tick() + 1)));
+        leave("train-1", idempotencyRecordFor(new Tag(last.clock(), last.tick() + 1)));
     }
 
-    private void leave(String replica, Receipt receipt) {
+    private void leave(String replica, IdempotencyRecord idempotencyRecord) {
         new FileDisk(dir.resolve(replica).resolve("log"))
-                .replace("receipts", ReceiptFrames.framed(List.of(ReceiptFrames.Frame.of(List.of(receipt)))));
+                .replace(
+                        "receipts",
+                        IdempotencyRecordFrames.framed(
+                                List.of(IdempotencyRecordFrames.Frame.of(List.of(idempotencyRecord)))));
     }
 
     private static boolean namesADisk(Answer answer) {

@@ -13,7 +13,7 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Precondition;
 
-/** A receipt is read by a later process, so a request must have the same identity in each. */
+/** An idempotency record is read by a later process, so a request must have the same identity in each. */
 class RepeatedWritesTest {
     @Test
     void theOrderInWhichAProcessKeepsETagsDoesNotCount() {
@@ -22,7 +22,7 @@ class RepeatedWritesTest {
     }
 
     @Test
-    void anIdentityIsTheSameAsInEarlierReceipts() {
+    void anIdentityIsTheSameAsInEarlierIdempotencyRecords() {
         assertEquals("6836e5c4cbb372c0c75d6f03", hashIfMatching("a"));
     }
 

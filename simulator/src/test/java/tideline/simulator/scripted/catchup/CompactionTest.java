@@ -220,7 +220,7 @@ class CompactionTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aDepotThatRestartsInAPartitionStillWaitsAWhileForAFellowThatItDoesNotList() {
+    void aDepotThatRestartsInAPartitionStillWaitsAWhileForAPeerDepotThatItDoesNotList() {
         depot = fleet.addDepot("depot-1", "depot-2");
         fleet.addDepot("depot-3", "depot-1");
         Machine other = fleet.addDepot("depot-2");

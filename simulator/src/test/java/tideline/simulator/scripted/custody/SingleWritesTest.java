@@ -17,7 +17,11 @@ class SingleWritesTest extends BadLinkScript {
     void aParcelThatIsAlreadyHeldIsNotVerified() {
         Runnable writerIsBack = letTheCarrierOutFirst();
         fleet.network().setRoute(carrier, depot, new NetworkRoute(1_500, 6_000, 1 << 20));
-        runUntilReceived(carrier, 1, message -> message instanceof ParcelMessage.Receipt receipt && receipt.wantsAll());
+        runUntilReceived(
+                carrier,
+                1,
+                message ->
+                        message instanceof ParcelMessage.ParcelAck idempotencyRecord && idempotencyRecord.wantsAll());
         writerIsBack.run();
         runUntilCaughtUp(depot);
         assertEquals(0, depot.verifications());

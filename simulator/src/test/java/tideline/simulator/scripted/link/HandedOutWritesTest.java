@@ -47,11 +47,11 @@ class HandedOutWritesTest extends Yard {
 
     @RepeatedTest(SEEDS)
     void norDoesOneWhileItIsRestoring() {
-        Machine fellow = fleet.addDepot("depot-2", "depot-1");
+        Machine peerDepot = fleet.addDepot("depot-2", "depot-1");
         Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
         fleet.converge();
         fleet.runFor(ofSeconds(5));
-        Runnable exit = fleet.network().isolate(fellow);
+        Runnable exit = fleet.network().isolate(peerDepot);
         fleet.runFor(ofSeconds(12));
         train.restore(DiskImage.blank());
         train.start();

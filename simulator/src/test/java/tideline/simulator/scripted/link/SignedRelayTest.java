@@ -273,7 +273,7 @@ class SignedRelayTest extends Script {
         save(neighbour, 2);
         runUntilCaughtUp(train);
         fleet.scrap(neighbour);
-        // Its stream, which would also bring a signed map, lags behind its receipts.
+        // Its stream, which would also bring a signed map, lags behind its idempotency records.
         near.slowDown(Lane.LIVE, 20_000, 20_001);
         back.run();
         fleet.runUntil(() -> train.status().outbox().unsettledWrites() == 0);

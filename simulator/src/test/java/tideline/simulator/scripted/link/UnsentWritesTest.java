@@ -104,20 +104,20 @@ class UnsentWritesTest extends Yard {
     }
 
     @RepeatedTest(SEEDS)
-    void aDepotsWritesThatItsFellowHasLostAreUnsentAgain() {
+    void aDepotsWritesThatItsPeerDepotHasLostAreUnsentAgain() {
         List<Machine> depots = addDepots(2);
         Machine depot = depots.getFirst();
-        Machine fellow = depots.getLast();
+        Machine peerDepot = depots.getLast();
         fleet.converge();
-        DiskImage backup = fellow.backUp();
+        DiskImage backup = peerDepot.backUp();
         save(depot, 100);
         fleet.converge();
-        fellow.restore(backup);
-        fellow.start();
-        fellow.leaveRoomFor(500);
+        peerDepot.restore(backup);
+        peerDepot.start();
+        peerDepot.leaveRoomFor(500);
         fleet.runFor(ofSeconds(15));
 
-        assertEquals(0, fellow.held().size());
+        assertEquals(0, peerDepot.held().size());
         assertEquals(100, depot.status().unsentWrites(), fleet::toString);
         finish();
     }
@@ -130,7 +130,7 @@ class UnsentWritesTest extends Yard {
 
     /** The link to its earlier run is still there, and still says that all is held. */
     @RepeatedTest(SEEDS)
-    void andThoseOfAFellowThatIsBackBeforeItsOldLinkHasTimedOut() {
+    void andThoseOfAPeerDepotThatIsBackBeforeItsOldLinkHasTimedOut() {
         Machine depot = fleet.addDepot("depot-1");
         loseTheOnlyCopy(depot, fleet.addDepot("depot-2", "depot-1"));
     }

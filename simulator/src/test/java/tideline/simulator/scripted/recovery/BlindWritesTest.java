@@ -340,7 +340,7 @@ class BlindWritesTest extends Script {
         train = fleet.addTrain("train-1", "depot-1", "depot-2");
         fleet.converge();
         Runnable rejoin = fleet.network().separate(train, depots.get(1));
-        depots.subList(1, 3).forEach(fellow -> fleet.network().separate(away, fellow));
+        depots.subList(1, 3).forEach(peerDepot -> fleet.network().separate(away, peerDepot));
         fleet.runFor(ofSeconds(20));
         save(away, Op.PUT, Merge.KEEP, "deleted", NEW);
         runUntilCaughtUp(train);
@@ -366,7 +366,7 @@ class BlindWritesTest extends Script {
         train = fleet.addTrain("train-1", "depot-1", "depot-2");
         fleet.converge();
         Runnable rejoin = fleet.network().separate(train, depots.get(1));
-        depots.subList(1, 3).forEach(fellow -> fleet.network().separate(away, fellow));
+        depots.subList(1, 3).forEach(peerDepot -> fleet.network().separate(away, peerDepot));
         fleet.runFor(ofSeconds(20));
         var hidden = Field.of("limit", "30");
         save(depots.get(1), Op.PUT, Merge.KEEP, "contested", hidden);

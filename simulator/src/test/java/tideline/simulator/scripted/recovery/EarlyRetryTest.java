@@ -88,9 +88,9 @@ class EarlyRetryTest extends Script {
         return exit;
     }
 
-    /** The server passes a request on like this if it finds no receipt, and the retry window is closed. */
+    /** The server passes a request on like this if it finds no idempotency record, and the retry window is closed. */
     private void sendKeyed(Merge merge) {
-        assertEquals(List.of(), train.replica().returnedReceipts().startingWith("k"));
+        assertEquals(List.of(), train.replica().returnedIdempotencyRecords().startingWith("k"));
         if (train.replica().retryWindow().isPresent()) {
             return;
         }

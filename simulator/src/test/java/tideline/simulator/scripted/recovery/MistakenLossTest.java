@@ -17,7 +17,7 @@ import tideline.simulator.world.Machine;
 import tideline.sync.model.Wait;
 
 /**
- * A depot is restored from an old backup while its fellow is away. A train has all that the depot wrote since, but can give
+ * A depot is restored from an old backup while its peer depot is away. A train has all that the depot wrote since, but can give
  * it only as a snapshot, so the depot parks the last of those writes. An operator then accepts a loss that is none.
  */
 class MistakenLossTest extends Script {

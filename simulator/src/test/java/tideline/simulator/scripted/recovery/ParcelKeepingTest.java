@@ -113,7 +113,7 @@ class ParcelKeepingTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void rotInOneCopyIsFoundAndMendedWhileTheReplicaRuns() {
+    void rotInOneCopyIsFoundAndRepairedWhileTheReplicaRuns() {
         writeInATunnel();
         train.restartWith(train.settings().withTuning(TUNING.withScrubRate(10_000)));
         String segment = outboxFiles().getFirst();
@@ -121,7 +121,7 @@ class ParcelKeepingTest extends Script {
 
         fleet.runFor(ofSeconds(300));
 
-        assertTrue(wasReported(ReplicaEvent.OutboxMended.class));
+        assertTrue(wasReported(ReplicaEvent.OutboxRepaired.class));
         assertEquals(List.of(), openOutbox().damaged());
     }
 

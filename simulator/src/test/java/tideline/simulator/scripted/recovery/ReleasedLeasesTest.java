@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
-import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.MetadataFile;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.metadata.ReplicaMetadata.Lease;
 
@@ -20,7 +20,7 @@ class ReleasedLeasesTest extends Script {
         fleet.converge();
         fleet.runFor(ofSeconds(2));
         depot.kill();
-        ReplicaMetadata saved = Memo.load(depot.disk());
+        ReplicaMetadata saved = MetadataFile.load(depot.disk());
         List<Lease> leases =
                 IntStream.range(0, 39).mapToObj(i -> new Lease("train-" + i, 0)).toList();
         new ReplicaMetadata(

@@ -60,7 +60,7 @@ class ScrubTest extends Script {
     }
 
     @RepeatedTest(1)
-    void aWrongBitAnywhereInASealedSegmentOrTheLineageIsMendedBeforeAStartMeetsIt() {
+    void aWrongBitAnywhereInASealedSegmentOrTheLineageIsRepairedBeforeAStartMeetsIt() {
         fleet.runFor(ofSeconds(2));
         String segment = train.disk().list().getFirst();
         train.disk().flipBit(segment, train.disk().sizeOf(segment) / 2);

@@ -144,7 +144,7 @@ class UnsentAfterDamageTest extends Script {
         finish();
     }
 
-    /** The train's old memo says that they never left it, which after a revocation would make the depot's tags a forgery. */
+    /** The train's old metadata says that they never left it, which after a revocation would make the depot's tags a forgery. */
     @RepeatedTest(SEEDS)
     void oneThatIsDeletedAndReclaimedBeforeTheTrainHasItBackStaysDeleted(
             @TempDir Path stores, RepetitionInfo repetition) {
@@ -204,13 +204,13 @@ class UnsentAfterDamageTest extends Script {
 
     @RepeatedTest(SEEDS)
     void aRestoringDepotThatTheyAreSentToWaitsForThem() {
-        Machine fellow = fleet.addDepot("depot-2", "depot-1");
+        Machine peerDepot = fleet.addDepot("depot-2", "depot-1");
         fleet.converge();
         writeAndLoseTheStore(train, 400);
         fleet.network().setRoute(train, depot, NetworkRoute.slow(1));
         depot.restore(DiskImage.blank());
         depot.start();
-        fleet.runUntil(() -> depot.isUp() && depot.shown().containsAll(fellow.shown()));
+        fleet.runUntil(() -> depot.isUp() && depot.shown().containsAll(peerDepot.shown()));
 
         leaveTunnel.run();
 

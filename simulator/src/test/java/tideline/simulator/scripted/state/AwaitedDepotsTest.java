@@ -12,7 +12,7 @@ import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.simulator.world.Socket;
-import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.MetadataFile;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
@@ -55,7 +55,7 @@ class AwaitedDepotsTest extends StateScript {
         waitsForTheSecond(lost);
     }
 
-    /** That run left no report, and its only fellow in reach forgets it as soon as the new one links. */
+    /** That run left no report, and its only peer depot in reach forgets it as soon as the new one links. */
     @RepeatedTest(SEEDS)
     void orIfTheLostDiskRanTheOldestVersion() {
         Machine lost = loseADiskOfTheOldestVersion();
@@ -66,9 +66,9 @@ class AwaitedDepotsTest extends StateScript {
     @RepeatedTest(SEEDS)
     void thoughItsSuccessorsFirstLinksAreReset() {
         Machine lost = loseADiskOfTheOldestVersion();
-        Machine fellow = fleet.at("depot-3");
-        fleet.network().setRoute(lost, fellow, new NetworkRoute(200, 1_000, 64 * 1024));
-        fleet.runUntil(() -> fellow.status().links().stream()
+        Machine peerDepot = fleet.at("depot-3");
+        fleet.network().setRoute(lost, peerDepot, new NetworkRoute(200, 1_000, 64 * 1024));
+        fleet.runUntil(() -> peerDepot.status().links().stream()
                 .anyMatch(link ->
                         link.peer().equals("depot-1") && Objects.equals(link.version(), ProtocolVersions.NEWEST)));
 
@@ -82,10 +82,10 @@ class AwaitedDepotsTest extends StateScript {
         Machine lost = fleet.addDepot("depot-1", "depot-3");
         fleet.speak(ProtocolVersions.NEWEST);
         Machine away = fleet.addDepot("depot-2", "depot-4");
-        Machine fellow = fleet.addDepot("depot-3", "depot-4");
+        Machine peerDepot = fleet.addDepot("depot-3", "depot-4");
         Machine beyond = fleet.addDepot("depot-4");
         foundWithWrites();
-        fleet.network().separate(lost, fellow);
+        fleet.network().separate(lost, peerDepot);
         fleet.network().separate(away, beyond);
         list(away, "depot-4", "depot-1");
         fleet.runFor(ofSeconds(12));
@@ -107,7 +107,7 @@ class AwaitedDepotsTest extends StateScript {
         handWritesOnlyToTheSecond(depots);
 
         lost.restore(backup);
-        Memo.load(lost.disk()).forNewLog().save(lost.disk());
+        MetadataFile.load(lost.disk()).forNewLog().save(lost.disk());
         lost.start();
 
         waitsForTheSecond(lost);

@@ -31,21 +31,21 @@ import tideline.sync.wire.Message.Writes;
 /** A replica that has lost its disk waits for the trains in reach, which may have the only copies of what it held. */
 class AwaitedUploadsTest extends StateScript {
     private Machine lost;
-    private Machine fellow;
+    private Machine peerDepot;
     private Machine third;
     private Machine train;
     private Runnable arrive;
-    private List<Runnable> mend;
+    private List<Runnable> repair;
     private List<Machine> arriving;
     private WriteSet once;
 
     @RepeatedTest(SEEDS)
-    void aDepotWaitsForAnUploadToTheFellowWhoseWordItTakes() {
+    void aDepotWaitsForAnUploadToThePeerDepotWhoseWordItTakes() {
         leaveATrainWithTheOnlyCopies();
         beginUpload();
         wipe(lost);
 
-        mend.getFirst().run();
+        repair.getFirst().run();
 
         isRestoredWhole(lost);
     }
@@ -56,7 +56,7 @@ class AwaitedUploadsTest extends StateScript {
         beginUpload();
         wipe(lost);
 
-        mend.forEach(Runnable::run);
+        repair.forEach(Runnable::run);
 
         stay(RESTORING, ofSeconds(4), lost);
         assertTrue(lost.status().waitingFor().contains(Wait.forAnswer("train-1")), fleet::toString);
@@ -67,10 +67,10 @@ class AwaitedUploadsTest extends StateScript {
     void evenIfTheUploadsLinkIsResetAgainAndAgain() {
         leaveATrainWithTheOnlyCopies();
         beginUpload();
-        fleet.network().flap(train, fellow, ofSeconds(3), ofMillis(100));
+        fleet.network().flap(train, peerDepot, ofSeconds(3), ofMillis(100));
 
         wipe(lost);
-        mend.forEach(Runnable::run);
+        repair.forEach(Runnable::run);
 
         isRestoredWhole(lost);
     }
@@ -93,7 +93,7 @@ class AwaitedUploadsTest extends StateScript {
         wipe(lost);
 
         fleet.network().heal();
-        fleet.network().separate(train, fellow);
+        fleet.network().separate(train, peerDepot);
         fleet.network().setRoute(train, lost, NetworkRoute.slow(1));
         fleet.network().flap(train, lost, ofSeconds(3), ofMillis(100));
 
@@ -129,7 +129,7 @@ class AwaitedUploadsTest extends StateScript {
         beginUpload();
         wipe(lost);
 
-        mend.getLast().run();
+        repair.getLast().run();
 
         isRestoredWhole(lost);
     }
@@ -137,10 +137,10 @@ class AwaitedUploadsTest extends StateScript {
     @RepeatedTest(SEEDS)
     void evenIfThatComesIntoReachOnlyLater() {
         leaveATrainWithTheOnlyCopies();
-        Runnable rejoin = fleet.network().separate(fellow, third);
+        Runnable rejoin = fleet.network().separate(peerDepot, third);
         fleet.runFor(ofSeconds(12));
         wipe(lost);
-        mend.getLast().run();
+        repair.getLast().run();
         beginUpload();
         stay(RESTORING, ofSeconds(6), lost);
 
@@ -170,7 +170,7 @@ class AwaitedUploadsTest extends StateScript {
 
         assertTrue(fleet.timeline().runUntil(() -> wiped.state() != RESTORING, 300_000), fleet::toString);
 
-        assertFalse(fellow.shown().containsAll(train.held()));
+        assertFalse(peerDepot.shown().containsAll(train.held()));
     }
 
     @RepeatedTest(SEEDS)
@@ -198,7 +198,7 @@ class AwaitedUploadsTest extends StateScript {
         Runnable back = fleet.network().isolate(away);
         lost.restore(DiskImage.blank());
         lost.restartSpeaking(ProtocolVersions.NEWEST);
-        mend.getLast().run();
+        repair.getLast().run();
         stay(RESTORING, ofSeconds(15), lost);
         beginUpload();
 
@@ -216,11 +216,11 @@ class AwaitedUploadsTest extends StateScript {
             saveBacklog(train);
         }
         once = fleet.clients().saved();
-        fleet.network().setRoute(fellow, third, NetworkRoute.slow(10));
+        fleet.network().setRoute(peerDepot, third, NetworkRoute.slow(10));
         byte[] noise = new byte[120_000];
         fleet.random().nextBytes(noise);
         save(
-                fellow,
+                peerDepot,
                 Op.PUT,
                 Merge.KEEP,
                 "photo",
@@ -229,7 +229,7 @@ class AwaitedUploadsTest extends StateScript {
         beginUpload();
 
         wipe(lost);
-        mend.getLast().run();
+        repair.getLast().run();
 
         isRestoredWhole(lost);
     }
@@ -276,7 +276,7 @@ class AwaitedUploadsTest extends StateScript {
         leaveATrainWithTheOnlyCopies();
         wipe(lost);
         fleet.network().heal();
-        fleet.network().separate(train, fellow);
+        fleet.network().separate(train, peerDepot);
         fleet.network().setRoute(train, lost, NetworkRoute.slow(1));
         runUntilMidUpload(lost);
 
@@ -300,7 +300,7 @@ class AwaitedUploadsTest extends StateScript {
         wipe(lost);
         fleet.network().heal();
         Runnable back = fleet.network().isolate(away);
-        fleet.network().separate(train, fellow);
+        fleet.network().separate(train, peerDepot);
         Runnable call = fleet.network().separate(train, lost);
         stay(RESTORING, ofSeconds(15), lost);
         fleet.network().setRoute(train, lost, NetworkRoute.slow(1));
@@ -410,7 +410,7 @@ class AwaitedUploadsTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void norAFellowWhoseLinkKeepsBeingReset() {
+    void norAPeerDepotWhoseLinkKeepsBeingReset() {
         List<Machine> star = addStarWithTrainsArrivingAt("depot-2");
         fleet.network().flap(star.get(2), star.getFirst(), ofSeconds(6), ofSeconds(1));
 
@@ -452,10 +452,10 @@ class AwaitedUploadsTest extends StateScript {
         leaveATrainWithTheOnlyCopies();
         saveMoreThanResetsCouldHide();
         beginUpload();
-        fleet.network().flap(fellow, third, ofSeconds(5), ofSeconds(1));
+        fleet.network().flap(peerDepot, third, ofSeconds(5), ofSeconds(1));
         wipe(lost);
 
-        mend.getLast().run();
+        repair.getLast().run();
 
         isRestoredWhole(lost);
     }
@@ -466,12 +466,12 @@ class AwaitedUploadsTest extends StateScript {
         become(CURRENT, fleet.addDepot("depot-4", "depot-3"));
         fleet.runFor(ofSeconds(12));
         saveMoreThanResetsCouldHide();
-        Runnable steady = fleet.network().flap(fellow, third, ofMillis(1), ofMillis(3_500));
+        Runnable steady = fleet.network().flap(peerDepot, third, ofMillis(1), ofMillis(3_500));
         fleet.runFor(ofMillis(10));
         steady.run();
 
         wipe(lost);
-        mend.getLast().run();
+        repair.getLast().run();
         beginUpload();
 
         isRestoredWhole(lost);
@@ -483,10 +483,10 @@ class AwaitedUploadsTest extends StateScript {
         become(CURRENT, fleet.addDepot("depot-4", "depot-3"));
         fleet.runFor(ofSeconds(12));
         saveMoreThanResetsCouldHide();
-        fleet.timeline().after(7_000, fleet.network().separate(fellow, third));
+        fleet.timeline().after(7_000, fleet.network().separate(peerDepot, third));
 
         wipe(lost);
-        mend.getLast().run();
+        repair.getLast().run();
         beginUpload();
 
         isRestoredWhole(lost);
@@ -549,15 +549,16 @@ class AwaitedUploadsTest extends StateScript {
 
     private void leaveATrainWithTheOnlyCopies(List<Machine> depots) {
         lost = depots.get(0);
-        fellow = depots.get(1);
+        peerDepot = depots.get(1);
         third = depots.get(2);
         train = fleet.addTrain("train-1", "depot-1", "depot-2");
         fleet.converge();
-        arrive = fleet.network().separate(train, fellow);
-        save(fellow, 5);
+        arrive = fleet.network().separate(train, peerDepot);
+        save(peerDepot, 5);
         become(CURRENT, train);
         fleet.runFor(ofSeconds(2));
-        mend = List.of(fleet.network().separate(lost, fellow), fleet.network().separate(lost, third));
+        repair = List.of(
+                fleet.network().separate(lost, peerDepot), fleet.network().separate(lost, third));
         saveBacklog(train);
         runUntilCaughtUp(lost);
         once = fleet.clients().saved();
@@ -565,14 +566,14 @@ class AwaitedUploadsTest extends StateScript {
     }
 
     private void beginUpload() {
-        fleet.network().setRoute(train, fellow, NetworkRoute.slow(1));
+        fleet.network().setRoute(train, peerDepot, NetworkRoute.slow(1));
         arrive.run();
-        runUntilMidDelta(fellow);
+        runUntilMidDelta(peerDepot);
     }
 
     private Machine wipeATrainWhoseNeighbourIsUploading(String itsDepot) {
         List<Machine> depots = addDepots(2);
-        fellow = depots.getLast();
+        peerDepot = depots.getLast();
         fleet.neighbours(List.of("train-1", "train-2"));
         Machine wiped = fleet.addTrain("train-1", itsDepot);
         train = fleet.addTrain("train-2", "depot-2");
@@ -580,7 +581,7 @@ class AwaitedUploadsTest extends StateScript {
         save(wiped, 5);
         fleet.converge();
         Runnable exit = fleet.cutOffFromDepots(List.of(wiped));
-        fleet.network().setRoute(train, fellow, NetworkRoute.slow(1));
+        fleet.network().setRoute(train, peerDepot, NetworkRoute.slow(1));
         fleet.runFor(ofSeconds(20));
         saveBacklog(wiped);
         saveBacklog(wiped);

@@ -62,7 +62,7 @@ class BacklogTest extends StateScript {
         fleet.converge();
         fleet.runFor(ofSeconds(10));
         Runnable exit = fleet.network().isolate(train);
-        depots.subList(1, 3).forEach(fellow -> fleet.network().separate(source, fellow));
+        depots.subList(1, 3).forEach(peerDepot -> fleet.network().separate(source, peerDepot));
         fleet.runFor(ofSeconds(20));
         // As an earlier release leaves its folder.
         train.kill();
@@ -163,7 +163,7 @@ class BacklogTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void norOnceItsDepotAlsoTellsOfAFellowThatIsRestoring() {
+    void norOnceItsDepotAlsoTellsOfAPeerDepotThatIsRestoring() {
         List<Machine> depots = addChain(4);
         Machine island = fleet.addDepot("depot-5", "depot-2");
         fleet.addDepot("depot-6", "depot-5");
@@ -234,7 +234,7 @@ class BacklogTest extends StateScript {
         finish();
     }
 
-    /** Its fellow stops wanting a stream from a depot that has fallen silent, some seconds before their link ends. */
+    /** Its peer depot stops wanting a stream from a depot that has fallen silent, some seconds before their link ends. */
     @RepeatedTest(SEEDS)
     void aLagThatNamesNoWriteStandsWhileItsTellerIsSilent() {
         List<Machine> depots = addChain(4);
@@ -445,7 +445,7 @@ class BacklogTest extends StateScript {
 
     /** Its stream has yet to pass the position that it announced, though all that comes before has come another way. */
     @RepeatedTest(10)
-    void aDepotThatHoldsAllOfAFellowsWritesDoesNotWaitForThatFellowsStream() {
+    void aDepotThatHoldsAllOfAPeerDepotsWritesDoesNotWaitForThatPeerDepotsStream() {
         List<Machine> depots = addDepots(3);
         Machine train = fleet.addTrain("train-1", "depot-2");
         fleet.converge();
@@ -487,7 +487,7 @@ class BacklogTest extends StateScript {
         writeEvery(Duration.ofMillis(100));
         fleet.runFor(ofSeconds(12));
         assertEquals(CATCHING_UP, late.state());
-        depots.subList(1, 4).forEach(fellow -> fleet.network().separate(dying, fellow));
+        depots.subList(1, 4).forEach(peerDepot -> fleet.network().separate(dying, peerDepot));
         fleet.runFor(ofSeconds(2));
         keepWriting(depots.get(2));
         fleet.scrap(dying);

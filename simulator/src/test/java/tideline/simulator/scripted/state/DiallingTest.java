@@ -13,7 +13,7 @@ import tideline.sync.model.Role;
 /** A link with somebody else must not pass for the one that an address was listed for. */
 class DiallingTest extends StateScript {
     @RepeatedTest(SEEDS)
-    void anAddressAtWhichAFellowsNamesakeAnsweredIsDialledAgain() {
+    void anAddressAtWhichAPeerDepotsNamesakeAnsweredIsDialledAgain() {
         Machine hub = fleet.addDepot("depot-1", "depot-2", "depot-3");
         fleet.addDepot("depot-3");
         Machine namesake = fleet.add(new ReplicaSettings("depot-3", Role.DEPOT, "depot-2", List.of(), null));
@@ -27,13 +27,13 @@ class DiallingTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void andSoIsOneThatLedToThatFellowItself() {
+    void andSoIsOneThatLedToThatPeerDepotItself() {
         Machine hub = fleet.addDepot("depot-1", "depot-3", "depot-2");
-        Machine fellow = fleet.addDepot("depot-3");
+        Machine peerDepot = fleet.addDepot("depot-3");
         Machine owner = fleet.addDepot("depot-2");
         fleet.converge();
         owner.kill();
-        fleet.forward("depot-2", fellow);
+        fleet.forward("depot-2", peerDepot);
         fleet.runFor(ofSeconds(15));
 
         fleet.forward("depot-2", owner);

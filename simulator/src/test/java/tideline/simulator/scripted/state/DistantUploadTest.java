@@ -35,7 +35,7 @@ class DistantUploadTest extends StateScript {
         carrier = fleet.addTrain("carrier", "depot-1", "depot-2");
         fleet.converge();
         fleet.runFor(ofSeconds(10));
-        List<Runnable> mend = List.of(
+        List<Runnable> repair = List.of(
                 fleet.network().separate(writer, third),
                 fleet.network().separate(carrier, receiver),
                 fleet.network().separate(lost, receiver),
@@ -50,7 +50,7 @@ class DistantUploadTest extends StateScript {
         fleet.network().separate(carrier, lost);
         fleet.network().separate(writer, lost);
         fleet.network().setRoute(carrier, receiver, NetworkRoute.slow(1));
-        mend.forEach(Runnable::run);
+        repair.forEach(Runnable::run);
         fleet.runUntil(() -> !receiver.held().isEmpty());
         wipe(lost);
     }

@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.world.Machine;
 import tideline.sync.host.Lane;
-import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.MetadataFile;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.Wait;
 import tideline.sync.wire.Message;
@@ -53,7 +53,7 @@ class FarLinksTest extends LargeFleetScript {
         assertEquals(List.of(), among(heard, Standing.class));
         assertEquals(List.of(), among(heard, Listings.class));
         assertEquals(List.of(), among(heard, Unmet.class));
-        assertTrue(Memo.load(depot(7).disk()).state().roster().stream()
+        assertTrue(MetadataFile.load(depot(7).disk()).state().roster().stream()
                 .anyMatch(each -> each.name().equals("train-1")));
         finish();
     }
@@ -140,12 +140,12 @@ class FarLinksTest extends LargeFleetScript {
         fleet.addTrain("train-1", "depot-4");
         fleet.runFor(ofSeconds(10));
 
-        assertTrue(Memo.load(depot(7).disk()).state().roster().stream()
+        assertTrue(MetadataFile.load(depot(7).disk()).state().roster().stream()
                 .anyMatch(each -> each.name().equals("train-1")));
     }
 
     private static List<Target> savedTargets(Machine machine) {
-        return Memo.load(machine.disk()).state().backlogs();
+        return MetadataFile.load(machine.disk()).state().backlogs();
     }
 
     private List<Message> listen(Machine sender, Machine receiver) {

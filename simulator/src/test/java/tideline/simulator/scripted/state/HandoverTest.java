@@ -55,7 +55,7 @@ class HandoverTest extends StateScript {
 
     /** Each log has been cut, so some records may be readable in only one of the two stores. */
     @RepeatedTest(SEEDS)
-    void aFellowWhoseStoreIsDamagedIsNoSafeKeeping() {
+    void aPeerDepotWhoseStoreIsDamagedIsNoSafeKeeping() {
         List<Machine> depots = addDepots(2);
         fleet.converge();
         save(depots.getFirst(), 20);

@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.world.Machine;
-import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.MetadataFile;
 import tideline.sync.model.Wait;
 
 /** What a replica can still know after a restart, though its disk had stopped taking writes. */
@@ -41,7 +41,7 @@ class LinkRecordTest extends StateScript {
         fleet.network().isolate(first);
         restartWithRoom(train);
 
-        assertEquals(List.of(), Memo.load(train.disk()).state().backlogs());
+        assertEquals(List.of(), MetadataFile.load(train.disk()).state().backlogs());
         become(CATCHING_UP, train);
         stay(CATCHING_UP, ofSeconds(30), train);
         assertEquals(List.of(Wait.forEarlierLink("depot-1")), train.status().waitingFor());

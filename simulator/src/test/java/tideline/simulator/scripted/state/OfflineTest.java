@@ -15,13 +15,13 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.ChecksummedFile;
 import tideline.clock.ClockMap;
 import tideline.simulator.world.Machine;
-import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.MetadataFile;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 import tideline.sync.model.Wait;
 
-/** A depot that is cut off from all its fellows says so, whoever dials whom, and its trains are no more hopeful. */
+/** A depot that is cut off from all its peer depots says so, whoever dials whom, and its trains are no more hopeful. */
 class OfflineTest extends StateScript {
     @RepeatedTest(SEEDS)
     void aTrainAtAnOfflineDepotIsOfflineAndWritesStillFlow() {
@@ -84,7 +84,7 @@ class OfflineTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aHubRemembersItsFellowsBeyondTheRetentionAndAcrossARestart() {
+    void aHubRemembersItsPeerDepotsBeyondTheRetentionAndAcrossARestart() {
         Machine hub = fleet.addDepot("depot-1");
         Machine spoke = fleet.addDepot("depot-2", "depot-1");
         Machine train = fleet.addTrain("train-1", "depot-1");
@@ -101,31 +101,31 @@ class OfflineTest extends StateScript {
 
     @RepeatedTest(SEEDS)
     void andOneThatWasRetiredAndLinkedAgainJustBeforeACrash() {
-        crashAsARetiredFellowReturns(false);
+        crashAsARetiredPeerDepotReturns(false);
     }
 
     @RepeatedTest(SEEDS)
     void evenWithItsDiskFull() {
-        crashAsARetiredFellowReturns(true);
+        crashAsARetiredPeerDepotReturns(true);
     }
 
     @RepeatedTest(SEEDS)
     void norDoesAThirdDepotGiveThatRetirementBackAndCancelItsBacklog() {
-        keepsTheBacklogOfARetiredFellow(true, false);
+        keepsTheBacklogOfARetiredPeerDepot(true, false);
     }
 
     @RepeatedTest(SEEDS)
     void orALaterOne() {
-        keepsTheBacklogOfARetiredFellow(true, true);
+        keepsTheBacklogOfARetiredPeerDepot(true, true);
     }
 
     @RepeatedTest(SEEDS)
     void orOneThatItHadNeverHeardOf() {
-        keepsTheBacklogOfARetiredFellow(false, true);
+        keepsTheBacklogOfARetiredPeerDepot(false, true);
     }
 
     @RepeatedTest(SEEDS)
-    void aCrashDoesNotMakeANewFellowATrainAgain() {
+    void aCrashDoesNotMakeANewPeerDepotATrainAgain() {
         Machine hub = fleet.addDepot("depot-1");
         Machine train = fleet.addTrain("yard-2", "depot-1");
         fleet.converge();
@@ -142,7 +142,7 @@ class OfflineTest extends StateScript {
         stay(OFFLINE, ofSeconds(20), hub);
     }
 
-    private void keepsTheBacklogOfARetiredFellow(boolean hasHeard, boolean isRetiredAtThird) {
+    private void keepsTheBacklogOfARetiredPeerDepot(boolean hasHeard, boolean isRetiredAtThird) {
         Machine hub = fleet.addDepot("depot-1");
         Machine spoke = fleet.addDepot("depot-2", "depot-1");
         Machine third = fleet.addDepot("depot-3", "depot-1");
@@ -178,7 +178,7 @@ class OfflineTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aRetiredFellowStaysOverIfItsNameIsGivenToATrain() {
+    void aRetiredPeerDepotStaysOverIfItsNameIsGivenToATrain() {
         List<Machine> depots = addDepots(2);
         Machine survivor = depots.getFirst();
         fleet.converge();
@@ -193,7 +193,7 @@ class OfflineTest extends StateScript {
         stay(CURRENT, ofSeconds(15), survivor, train);
     }
 
-    private void crashAsARetiredFellowReturns(boolean isDiskFull) {
+    private void crashAsARetiredPeerDepotReturns(boolean isDiskFull) {
         Machine hub = fleet.addDepot("depot-1");
         Machine spoke = fleet.addDepot("depot-2", "depot-1");
         fleet.converge();
@@ -288,10 +288,10 @@ class OfflineTest extends StateScript {
         assertEquals(RESTORING, depot.state(), "its peer has not answered");
         fleet.scrap(namesake);
 
-        Machine fellow = fleet.add(new ReplicaSettings("depot-2", Role.DEPOT, "depot-2", List.of(), null));
+        Machine peerDepot = fleet.add(new ReplicaSettings("depot-2", Role.DEPOT, "depot-2", List.of(), null));
 
-        become(CURRENT, depot, fellow);
-        fleet.network().isolate(fellow);
+        become(CURRENT, depot, peerDepot);
+        fleet.network().isolate(peerDepot);
         become(OFFLINE, depot);
     }
 
@@ -320,12 +320,12 @@ class OfflineTest extends StateScript {
         stay(CURRENT, BEYOND_RETENTION, fleet.at("depot-1"), fleet.at("depot-2"));
     }
 
-    /** Its memo ended after the leases, and it had no view of the fleet. */
+    /** Its metadata ended after the leases, and it had no view of the fleet. */
     private void upgradeFromTheFirstRelease(Machine depot) {
         fleet.runFor(ofSeconds(2));
         depot.kill();
         ByteWriter memo = new ByteWriter().varLong(4).bool(false);
-        Memo.load(depot.disk()).membership().writeTo(memo);
+        MetadataFile.load(depot.disk()).membership().writeTo(memo);
         ClockMap.EMPTY.writeTo(memo.varLong(0));
         depot.disk().replace(ReplicaMetadata.FILE, ChecksummedFile.toBytes(memo.varLong(0)));
         depot.disk().delete("fleet");

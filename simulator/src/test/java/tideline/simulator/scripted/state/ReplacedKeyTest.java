@@ -40,19 +40,19 @@ class ReplacedKeyTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aDepotThatIsCutOffStaysOfflineUntilItsOnlyFellowIsRetired() {
+    void aDepotThatIsCutOffStaysOfflineUntilItsOnlyPeerDepotIsRetired() {
         Machine depot = fleet.addDepot("depot-1");
-        Machine fellow = fleet.addDepot("depot-2", "depot-1");
+        Machine peerDepot = fleet.addDepot("depot-2", "depot-1");
         Machine train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
         fleet.runFor(ofSeconds(10));
-        fleet.network().isolate(fellow);
+        fleet.network().isolate(peerDepot);
         become(OFFLINE, depot, train);
 
-        replaceLeakedKey(fellow);
+        replaceLeakedKey(peerDepot);
 
         stay(OFFLINE, ofSeconds(40), depot, train);
-        fleet.scrap(fellow);
+        fleet.scrap(peerDepot);
         fleet.retire("depot-2", depot);
         become(CURRENT, depot, train);
     }

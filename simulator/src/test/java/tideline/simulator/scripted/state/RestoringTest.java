@@ -125,7 +125,7 @@ class RestoringTest extends StateScript {
         save(lost, 1);
         become(CURRENT, train);
         fleet.runFor(ofSeconds(2));
-        List<Runnable> mend = depots.subList(1, 3).stream()
+        List<Runnable> repair = depots.subList(1, 3).stream()
                 .map(other -> fleet.network().separate(lost, other))
                 .toList();
         saveBacklog(lost);
@@ -137,7 +137,7 @@ class RestoringTest extends StateScript {
         runUntilMidDelta(depots.get(1));
         wipe(lost);
 
-        mend.getFirst().run();
+        repair.getFirst().run();
 
         fleet.runUntil(() -> lost.state() != RESTORING);
         assertTrue(lost.shown().containsAll(all), fleet::toString);
@@ -145,7 +145,7 @@ class RestoringTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aDepotIsRestoringAgainOnceAFellowsLaterMapShowsItsOwnWrites() {
+    void aDepotIsRestoringAgainOnceAPeerDepotsLaterMapShowsItsOwnWrites() {
         List<Machine> depots = addDepots(3);
         Machine lost = depots.getFirst();
         Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
@@ -153,14 +153,14 @@ class RestoringTest extends StateScript {
         save(lost, 1);
         become(CURRENT, train);
         fleet.runFor(ofSeconds(2));
-        List<Runnable> mend = depots.subList(1, 3).stream()
+        List<Runnable> repair = depots.subList(1, 3).stream()
                 .map(other -> fleet.network().separate(lost, other))
                 .toList();
         saveBacklog(lost);
         runUntilCaughtUp(train);
         fleet.network().separate(train, lost);
         wipe(lost);
-        mend.forEach(Runnable::run);
+        repair.forEach(Runnable::run);
         stay(RESTORING, ofSeconds(10), lost);
         lost.acceptLossWithout("train-1");
         become(CURRENT, lost);

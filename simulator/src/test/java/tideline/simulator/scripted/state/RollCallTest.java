@@ -618,14 +618,14 @@ class RollCallTest extends StateScript {
 
     /** The depot is then stopped, and the network healed. */
     private void handWritesOnlyTo(Machine train, Machine depot) {
-        List<Runnable> mend = fleet.machines().stream()
+        List<Runnable> repair = fleet.machines().stream()
                 .filter(other -> other != train && other != depot)
                 .map(other -> fleet.network().separate(depot, other))
                 .toList();
         save(depot, 5);
         runUntilCaughtUp(train);
         depot.kill();
-        mend.forEach(Runnable::run);
+        repair.forEach(Runnable::run);
     }
 
     private void waitsFor(Machine caller, String... contacts) {

@@ -73,10 +73,10 @@ class TrainWithoutDepotTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aFellowThatStaysRestoringAtTheEnginesDepotHoldsNoCoachUp() {
+    void aPeerDepotThatStaysRestoringAtTheEnginesDepotHoldsNoCoachUp() {
         coupleUp();
         fleet.addDepot("depot-4", "depot-1");
-        replaceAFellowWhileAnotherIsDead();
+        replaceAPeerDepotWhileAnotherIsDead();
         keepWriting(depot);
 
         wipe(last);
@@ -91,7 +91,7 @@ class TrainWithoutDepotTest extends StateScript {
         fleet.addDepot("depot-4", "depot-1");
         Machine holder = fleet.addDepot("depot-5", "depot-1");
         become(CURRENT, holder);
-        replaceAFellowWhileAnotherIsDead();
+        replaceAPeerDepotWhileAnotherIsDead();
         cutShort(holder, depot);
         fleet.runFor(ofSeconds(20));
         fleet.retire("depot-5", depot);
@@ -101,7 +101,7 @@ class TrainWithoutDepotTest extends StateScript {
         become(OFFLINE, last);
     }
 
-    private void replaceAFellowWhileAnotherIsDead() {
+    private void replaceAPeerDepotWhileAnotherIsDead() {
         Machine replaced = fleet.addDepot("depot-2", "depot-1");
         Machine dead = fleet.addDepot("depot-3", "depot-1");
         become(CURRENT, replaced, dead);

@@ -12,7 +12,7 @@ import static tideline.sync.model.ReplicaState.RESTORING;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.world.Machine;
-import tideline.sync.metadata.Memo;
+import tideline.sync.metadata.MetadataFile;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Wait;
@@ -29,7 +29,8 @@ class WaysOutTest extends StateScript {
         fleet.runFor(ofSeconds(1));
         save(train, 5);
         stay(RESTORING, ofSeconds(30), founder, train);
-        assertEquals(Wait.forLevelReplica(), founder.status().waitingFor().getFirst());
+        assertEquals(
+                Wait.forBootstrappedReplica(), founder.status().waitingFor().getFirst());
         assertTrue(wasReported(ReplicaEvent.Waiting.class));
 
         fleet.network().isolate(founder);
@@ -115,7 +116,7 @@ class WaysOutTest extends StateScript {
         save(depot, 5);
         fleet.runFor(ofSeconds(1));
         depot.kill();
-        Memo.load(depot.disk()).forNewLog().save(depot.disk());
+        MetadataFile.load(depot.disk()).forNewLog().save(depot.disk());
 
         depot.start();
 
@@ -345,7 +346,7 @@ class WaysOutTest extends StateScript {
 
     /** Its old link has yet to time out, and is still overdue. */
     @RepeatedTest(SEEDS)
-    void soIsADepotWhoseFellowIsBackOnANewDiskAtOnce() {
+    void soIsADepotWhosePeerDepotIsBackOnANewDiskAtOnce() {
         List<Machine> depots = addDepots(2);
         fleet.converge();
         depots.get(1).leaveRoomFor(0);
@@ -358,7 +359,7 @@ class WaysOutTest extends StateScript {
     }
 
     @RepeatedTest(SEEDS)
-    void aDepotThatWasSeededFromAFellowDoesNotWaitForItself() {
+    void aDepotThatWasSeededFromAPeerDepotDoesNotWaitForItself() {
         Machine hub = fleet.addDepot("depot-1");
         Machine spoke = fleet.addDepot("depot-2", "depot-1");
         fleet.converge();

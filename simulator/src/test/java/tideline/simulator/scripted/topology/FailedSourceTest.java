@@ -19,14 +19,14 @@ import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.SyncTuning;
 
-/** A depot is below the cutoffs of a fellow and of two trains, which all hold the same. The fellow is its first choice. */
+/** A depot is below the cutoffs of a peer depot and of two trains, which all hold the same. The peer depot is its first choice. */
 class FailedSourceTest extends Script {
-    private Machine fellow;
+    private Machine peerDepot;
     private Machine depot;
     private Machine train;
     private Machine farTrain;
     private Machine settling;
-    private Runnable fellowLinks;
+    private Runnable peerDepotLinks;
     private Runnable trainArrives;
     private Runnable farTrainArrives;
 
@@ -34,19 +34,19 @@ class FailedSourceTest extends Script {
     void leaveADepotBehind() {
         fleet.tune(new SyncTuning(10, 2_000, 500, 0, 8, 2, 45_000, 0));
         fleet.clients().use(4_000, 100);
-        fellow = fleet.addDepot("depot-1");
+        peerDepot = fleet.addDepot("depot-1");
         depot = fleet.addDepot("depot-2", "depot-1");
         train = fleet.addTrain("train-1", "depot-1", "depot-2");
         farTrain = fleet.addTrain("train-2", "depot-1", "depot-2");
         settling = addSettlingDepot("depot-1");
         fleet.converge();
-        fellowLinks = fleet.network().separate(fellow, depot);
+        peerDepotLinks = fleet.network().separate(peerDepot, depot);
         trainArrives = fleet.network().separate(train, depot);
         farTrainArrives = fleet.network().separate(farTrain, depot);
         fleet.runFor(ofSeconds(30));
-        IntStream.range(0, 60).forEach(_ -> save(fellow, 10));
+        IntStream.range(0, 60).forEach(_ -> save(peerDepot, 10));
         writeEvery(ofSeconds(2));
-        keepWriting(fellow);
+        keepWriting(peerDepot);
         fleet.runFor(BEYOND_RETENTION.multipliedBy(2));
         keepWriting();
         fleet.runUntil(fleet.clients()::allAnswered);
@@ -54,16 +54,16 @@ class FailedSourceTest extends Script {
         runUntilCaughtUp(farTrain);
         fleet.runFor(ofSeconds(3));
         fleet.scrap(settling);
-        fleet.network().separate(train, fellow);
-        fleet.network().separate(farTrain, fellow);
+        fleet.network().separate(train, peerDepot);
+        fleet.network().separate(farTrain, peerDepot);
         fleet.runFor(ofSeconds(15));
-        fleet.retire(settling.toString(), fellow);
+        fleet.retire(settling.toString(), peerDepot);
     }
 
     @RepeatedTest(SEEDS)
-    void aFellowWhoseStoreIsDamagedDoesNotKeepOutTheTrainThatCouldRefillIt() {
-        damage(fellow);
-        fellowLinks.run();
+    void aPeerDepotWhoseStoreIsDamagedDoesNotKeepOutTheTrainThatCouldRefillIt() {
+        damage(peerDepot);
+        peerDepotLinks.run();
         trainArrives.run();
 
         assertDepotCatchesUpWithin(ofSeconds(45));
@@ -73,9 +73,9 @@ class FailedSourceTest extends Script {
     /** It has a write more, so the train cannot go on from any of those tries. */
     @RepeatedTest(SEEDS)
     void norOneThatHasBeenTryingForHalfAnHour() {
-        save(fellow, 1);
-        damage(fellow);
-        fellowLinks.run();
+        save(peerDepot, 1);
+        damage(peerDepot);
+        peerDepotLinks.run();
         fleet.runFor(ofMinutes(30));
         trainArrives.run();
 
@@ -84,8 +84,8 @@ class FailedSourceTest extends Script {
 
     @RepeatedTest(SEEDS)
     void norOneWhoseDiskHangs() {
-        fellow.slowDown(Lane.BULK, Integer.MAX_VALUE - 1, Integer.MAX_VALUE);
-        fellowLinks.run();
+        peerDepot.slowDown(Lane.BULK, Integer.MAX_VALUE - 1, Integer.MAX_VALUE);
+        peerDepotLinks.run();
         trainArrives.run();
 
         assertDepotCatchesUpWithin(ofSeconds(55));
@@ -93,42 +93,42 @@ class FailedSourceTest extends Script {
 
     @RepeatedTest(SEEDS)
     void norAtADepotOnANewDisk() {
-        damage(fellow);
+        damage(peerDepot);
         depot.restore(DiskImage.blank());
         depot.start();
-        fellowLinks.run();
+        peerDepotLinks.run();
         trainArrives.run();
 
         assertDepotCatchesUpWithin(ofSeconds(45));
     }
 
-    /** The fellow is tried again now and then, since it might be much faster. */
+    /** The peer depot is tried again now and then, since it might be much faster. */
     @RepeatedTest(SEEDS)
-    void aSlowTrainKeepsWhatItHasSentThoughThatFellowInterruptsIt() {
-        save(fellow, 1);
-        damage(fellow);
+    void aSlowTrainKeepsWhatItHasSentThoughThatPeerDepotInterruptsIt() {
+        save(peerDepot, 1);
+        damage(peerDepot);
         fleet.network().setRoute(depot, train, NetworkRoute.slow(1));
-        fellowLinks.run();
+        peerDepotLinks.run();
         trainArrives.run();
 
         assertDepotCatchesUpWithin(ofSeconds(135));
     }
 
     @RepeatedTest(SEEDS)
-    void aFellowThatWasOnlySlowToBeginTakesOverAgainFromASlowTrain() {
-        fellow.slowDown(Lane.BULK, 40_000, 40_001);
+    void aPeerDepotThatWasOnlySlowToBeginTakesOverAgainFromASlowTrain() {
+        peerDepot.slowDown(Lane.BULK, 40_000, 40_001);
         fleet.network().setRoute(depot, train, new NetworkRoute(1_000, 1, 256));
-        fellowLinks.run();
+        peerDepotLinks.run();
         trainArrives.run();
         fleet.runFor(ofSeconds(45));
-        fellow.slowDown(Lane.BULK, 1);
+        peerDepot.slowDown(Lane.BULK, 1);
 
         assertDepotCatchesUpWithin(ofSeconds(100));
     }
 
     @RepeatedTest(SEEDS)
     void aDamagedTrainDoesNotKeepOutOneThatIsFurtherAway() {
-        fleet.scrap(fellow);
+        fleet.scrap(peerDepot);
         fleet.retire("depot-1", depot);
         fleet.retire(settling.toString(), depot);
         damage(train);
@@ -151,9 +151,9 @@ class FailedSourceTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aSoundFellowStillGoesBeforeTheTrain() {
-        fleet.network().setRoute(depot, fellow, NetworkRoute.slow(1));
-        fellowLinks.run();
+    void aSoundPeerDepotStillGoesBeforeTheTrain() {
+        fleet.network().setRoute(depot, peerDepot, NetworkRoute.slow(1));
+        peerDepotLinks.run();
         fleet.runFor(ofSeconds(10));
         trainArrives.run();
 

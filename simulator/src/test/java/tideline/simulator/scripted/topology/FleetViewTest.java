@@ -108,7 +108,7 @@ class FleetViewTest extends Script {
         fleet.addTrain("train-1", "depot-4");
         settle();
 
-        Runnable mend = fleet.network().separate(depots.get(1), depots.get(2));
+        Runnable repair = fleet.network().separate(depots.get(1), depots.get(2));
         fleet.runFor(PROMISED);
 
         FleetView view = viewAt(depots.getFirst());
@@ -116,7 +116,7 @@ class FleetViewTest extends Script {
         assertTrue(member(view, "train-1").uncertain());
         assertFalse(member(view, "train-1").linked());
         assertTrue(member(viewAt(depots.get(2)), "train-1").linked());
-        mend.run();
+        repair.run();
         fleet.runFor(PROMISED);
         everyDepotShows("train-1", Member::linked);
     }

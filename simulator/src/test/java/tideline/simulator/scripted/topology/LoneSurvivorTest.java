@@ -12,7 +12,7 @@ import tideline.simulator.world.Machine;
 
 class LoneSurvivorTest extends Yard {
     @RepeatedTest(SEEDS)
-    void aHubWhoseOnlyFellowWasRetiredIsNotCutOff() {
+    void aHubWhoseOnlyPeerDepotWasRetiredIsNotCutOff() {
         Machine hub = fleet.addDepot("depot-1");
         Machine spoke = fleet.addDepot("depot-2", "depot-1");
         Machine train = fleet.addTrain("train-1", "depot-1");

@@ -18,14 +18,14 @@ class RestartedDepotTest extends Script {
         Machine restarted = depots.getFirst();
         fleet.converge();
         // Its peers take the writes, and it does not hear them say so.
-        List<Runnable> mends = depots.stream()
+        List<Runnable> repairs = depots.stream()
                 .skip(1)
                 .map(peer -> fleet.network().block(peer, restarted))
                 .toList();
         save(restarted, 5);
         depots.forEach(this::runUntilCaughtUp);
         restarted.kill();
-        mends.forEach(Runnable::run);
+        repairs.forEach(Runnable::run);
         Set<Machine> asked = new HashSet<>();
         fleet.network().eavesdrop((from, to, message) -> {
             if (from == restarted && message instanceof CompareWrites) {

@@ -146,7 +146,7 @@ class WeakLinksTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void aDepotDoesNotFinishABacklogFromASlowFellowBesideAFastOne() {
+    void aDepotDoesNotFinishABacklogFromASlowPeerDepotBesideAFastOne() {
         fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 16_000));
         List<Machine> depots = addDepots(3);
         fleet.converge();
@@ -168,7 +168,7 @@ class WeakLinksTest extends Script {
 
     /** Alone it would take 25 s, and beside them over 45. */
     @RepeatedTest(SEEDS)
-    void whatAFewFellowDepotsLeaveOfTheLinkIsNotTakenForATrainsOwnLink() {
+    void whatAFewPeerDepotDepotsLeaveOfTheLinkIsNotTakenForATrainsOwnLink() {
         Storm storm = new Storm(fleet, Storm.TUNING);
         List<Machine> train = storm.addTrains(1, "depot-1");
         List<Machine> away = new ArrayList<>(train);

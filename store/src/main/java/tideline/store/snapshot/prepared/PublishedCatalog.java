@@ -31,7 +31,7 @@ final class PublishedCatalog {
 
     synchronized void set(@Nullable PreparedCatalog next) {
         catalog = next;
-        forgetMendedDamage();
+        forgetRepairedDamage();
     }
 
     /** With shards that were just read from the store in place of others. */
@@ -96,10 +96,10 @@ final class PublishedCatalog {
 
     private synchronized void noteDamage(List<PageExtent> extents) {
         damaged.addAll(extents);
-        forgetMendedDamage();
+        forgetRepairedDamage();
     }
 
-    private void forgetMendedDamage() {
+    private void forgetRepairedDamage() {
         if (hasDamage()) {
             damaged.retainAll(
                     Stream.ofNullable(catalog).flatMap(PreparedCatalog::extents).collect(Collectors.toSet()));

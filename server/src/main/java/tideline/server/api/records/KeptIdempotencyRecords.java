@@ -1,0 +1,106 @@
+package tideline.server.api.records;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import tideline.sync.commit.IdempotencyRecord;
+import tideline.sync.commit.IdempotencyRecordFile;
+
+/** The latest idempotency records of the {@link IdempotencyRecordFile}, by the hash of their keys. The oldest give way. Thread-safe. */
+final class KeptIdempotencyRecords {
+    private static final int MAX_BYTES = 4 << 20;
+    private static final int BYTES_PER_KEY = 360;
+    private static final int BYTES_PER_RUN = 40;
+
+    /** For so long after the start, requests wait for a read error to pass. A bad sector must not hold them up for good. */
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final IdempotencyRecordFile file;
+    private final SequencedMap<IdempotencyRecord, Long> savedNanos = new LinkedHashMap<>();
+    private final Map<String, List<IdempotencyRecord>> byKeyHash = new HashMap<>();
+    private final long startNanos;
+
+    private int heapBytes;
+    private long keptSinceNanos;
+    private long nextProbeNanos;
+
+    /** @param runMillis for how long the replica has been open, which counts although it has taken no request yet */
+    KeptIdempotencyRecords(IdempotencyRecordFile file, long runMillis) {
+        this.file = file;
+        startNanos = System.nanoTime();
+        nextProbeNanos = startNanos;
+        long openedNanos = startNanos - TimeUnit.MILLISECONDS.toNanos(runMillis);
+        keptSinceNanos = openedNanos;
+        file.readKept().forEach(idempotencyRecord -> add(idempotencyRecord, openedNanos));
+    }
+
+    /** Idempotency records that the disk has refused are not missing, so this first tries to read them again. */
+    List<IdempotencyRecord> under(String keyHash) {
+        while (!readRefused() && System.nanoTime() - startNanos < PATIENCE_NANOS) {
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+        synchronized (this) {
+            return List.copyOf(byKeyHash.getOrDefault(keyHash, List.of()));
+        }
+    }
+
+    synchronized boolean has(String keyHash) {
+        return byKeyHash.containsKey(keyHash);
+    }
+
+    /** How far back no idempotency record of this run is missing. */
+    synchronized long reachMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - keptSinceNanos);
+    }
+
+    void add(IdempotencyRecord idempotencyRecord) {
+        add(idempotencyRecord, System.nanoTime());
+    }
+
+    private synchronized void add(IdempotencyRecord idempotencyRecord, long nanos) {
+        if (savedNanos.putLast(idempotencyRecord, nanos) == null) {
+            byKeyHash
+                    .computeIfAbsent(RequestIdentity.keyHashIn(idempotencyRecord.key()), _ -> new ArrayList<>(1))
+                    .add(idempotencyRecord);
+            heapBytes += heapBytesOf(idempotencyRecord);
+        }
+        while (heapBytes > MAX_BYTES) {
+            forgetOldest();
+        }
+    }
+
+    /** Returns whether none is left. */
+    private synchronized boolean readRefused() {
+        long beganNanos = System.nanoTime();
+        if (file.hasUnread() && beganNanos - nextProbeNanos >= 0) {
+            if (file.canReadMore()) {
+                file.readKept().forEach(this::add);
+            }
+            // A disk may take seconds over a bad sector. Each whole second earns it ten of rest.
+            long tookSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - beganNanos);
+            nextProbeNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(10 * tookSeconds);
+        }
+        return !file.hasUnread();
+    }
+
+    private void forgetOldest() {
+        Map.Entry<IdempotencyRecord, Long> oldest = savedNanos.pollFirstEntry();
+        keptSinceNanos = oldest.getValue();
+        heapBytes -= heapBytesOf(oldest.getKey());
+        byKeyHash.computeIfPresent(RequestIdentity.keyHashIn(oldest.getKey().key()), (_, idempotencyRecords) -> {
+            idempotencyRecords.remove(oldest.getKey());
+            return idempotencyRecords.isEmpty() ? null : idempotencyRecords;
+        });
+    }
+
+    private static int heapBytesOf(IdempotencyRecord idempotencyRecord) {
+        return BYTES_PER_KEY + BYTES_PER_RUN * idempotencyRecord.runs().size();
+    }
+}
