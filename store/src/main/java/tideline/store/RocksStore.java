@@ -26,6 +26,7 @@ import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.entry.TombstoneWatch;
+import tideline.record.range.RangeSet;
 import tideline.record.range.Scope;
 import tideline.store.api.Draft;
 import tideline.store.api.PreparedSnapshot;
@@ -33,6 +34,7 @@ import tideline.store.api.RecordCursor;
 import tideline.store.api.SnapshotCost;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
+import tideline.store.api.SnapshotRequest;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
@@ -234,16 +236,11 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
-        return readSnapshot(base, fromKey, ClockMap.EMPTY);
-    }
-
-    @Override
-    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey, ClockMap knownClocks) {
+    public SnapshotReader readSnapshot(SnapshotRequest request) {
         var scanner = new SnapshotScanner(
                 openLastingView(),
                 lineage,
-                new SnapshotScanner.Wanted(base, fromKey, knownClocks),
+                request,
                 new SnapshotScanner.Limits(budget.snapshotThreads(), budget.pageBytes()),
                 host);
         scanners.removeIf(SnapshotScanner::isClosed);
@@ -302,9 +299,9 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
+    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey, RangeSet ranges) {
         PreparedSnapshot prepared = preparation instanceof PreparationTask started
-                ? started.preparer().open(base, fromKey)
+                ? started.preparer().open(base, fromKey, ranges.intersect(scope().stored()))
                 : null;
         // Asked afterwards, when the map covers whatever had been swept at the time of any scan that it was made from.
         if (prepared != null && !coversReclaimed(base)) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.record.range.RangeSet;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.snapshot.ChunkFrame;
 import tideline.store.snapshot.ChunkFrame.Kind;
@@ -65,6 +66,7 @@ class HostileShardsTest {
                 map,
                 0,
                 new CausalContext(depot.lineage, ClockMap.EMPTY),
+                RangeSet.ALL,
                 (kind, bytes) -> all.add(new Payload(kind, bytes)));
         all.addAll(middle);
         all.add(new Payload(Kind.END, new byte[0]));

@@ -22,6 +22,7 @@ import tideline.clock.ClockMap;
 import tideline.record.Edit;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.range.RangeSet;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.snapshot.prepared.PreparationPolicy;
 import tideline.store.snapshot.prepared.SnapshotPreparer;
@@ -92,7 +93,7 @@ class OptionalWorkTest {
             depot.store.flush();
             preparer.advance(step);
         }
-        try (PreparedSnapshot prepared = depot.store.preparedSnapshot(base, new byte[0])) {
+        try (PreparedSnapshot prepared = depot.store.preparedSnapshot(base, new byte[0], RangeSet.ALL)) {
             return prepared.sizeBytes();
         }
     }

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tideline.base.budget.DiskShare;
 import tideline.clock.ClockMap;
+import tideline.record.range.RangeSet;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.snapshot.RowSource;
 import tideline.store.snapshot.prepared.FlushSpool;
@@ -52,7 +53,7 @@ class PreparationTaskTest {
         depot.write(List.of(put("r", "n", "1")), 0);
         depot.store.flush();
         PreparedSnapshot snapshot;
-        while ((snapshot = depot.store.preparedSnapshot(ClockMap.EMPTY, new byte[0])) == null) {
+        while ((snapshot = depot.store.preparedSnapshot(ClockMap.EMPTY, new byte[0], RangeSet.ALL)) == null) {
             Thread.sleep(10);
         }
         assertEquals(depot.store.applied(), snapshot.map());

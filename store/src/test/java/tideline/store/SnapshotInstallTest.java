@@ -38,9 +38,11 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Blocks;
+import tideline.record.range.RangeSet;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
+import tideline.store.api.SnapshotRequest;
 import tideline.store.memtable.StoreView;
 import tideline.store.row.RowKeys;
 
@@ -100,7 +102,8 @@ class SnapshotInstallTest {
         depot.write(List.of(put("s", "n", "1")), 0);
 
         long sizeBytes = 0;
-        try (SnapshotReader rest = depot.store.readSnapshot(ClockMap.EMPTY, RowKeys.of(key("s")), firstPiece)) {
+        try (SnapshotReader rest = depot.store.readSnapshot(
+                new SnapshotRequest(ClockMap.EMPTY, RowKeys.of(key("s")), firstPiece, RangeSet.ALL))) {
             while (rest.nextChunk() instanceof SnapshotChunk chunk) {
                 sizeBytes += chunk.bytes().length;
             }

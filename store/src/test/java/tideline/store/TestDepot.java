@@ -8,6 +8,7 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.record.Write;
 import tideline.record.block.Blocks;
+import tideline.record.range.RangeSet;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotInstaller;
@@ -44,7 +45,7 @@ public final class TestDepot implements AutoCloseable {
     }
 
     public PreparedSnapshot prepared(ClockMap base) {
-        return replica.store.preparedSnapshot(base, new byte[0]);
+        return replica.store.preparedSnapshot(base, new byte[0], RangeSet.ALL);
     }
 
     /** False if nothing that is prepared would do. */

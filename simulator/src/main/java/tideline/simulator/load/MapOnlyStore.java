@@ -20,6 +20,7 @@ import tideline.store.api.Draft;
 import tideline.store.api.SnapshotCost;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
+import tideline.store.api.SnapshotRequest;
 import tideline.store.api.Store;
 import tideline.store.api.View;
 
@@ -104,7 +105,7 @@ final class MapOnlyStore implements Store {
     }
 
     @Override
-    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
+    public SnapshotReader readSnapshot(SnapshotRequest request) {
         throw new UnsupportedOperationException();
     }
 

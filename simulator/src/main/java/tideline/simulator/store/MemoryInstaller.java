@@ -21,6 +21,7 @@ import tideline.record.block.Block;
 import tideline.record.entry.TombstoneListener;
 import tideline.record.merge.ImpliedTombstones;
 import tideline.record.merge.RecordState;
+import tideline.record.range.RangeSet;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
@@ -149,6 +150,9 @@ final class MemoryInstaller implements SnapshotInstaller {
 
     private Header readHeader(int id, ByteReader in) {
         long count = in.varLong();
+        Violation.unless(
+                RangeSet.readFrom(in).contains(store.scope().stored()),
+                "a snapshot lacks ranges that its receiver keeps");
         for (Clock clock : in.list(Clock::readFrom)) {
             check.accept(clock);
             lineage.add(clock);

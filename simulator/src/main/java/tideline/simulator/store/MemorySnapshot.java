@@ -14,10 +14,13 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.record.Key;
 import tideline.record.merge.RecordState;
+import tideline.record.range.RangeSet;
+import tideline.record.range.Scope;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotReader;
+import tideline.store.api.SnapshotRequest;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.row.RowKeys;
 
@@ -33,7 +36,10 @@ final class MemorySnapshot implements SnapshotReader {
     private boolean closed;
     private boolean isLastChunkBad;
 
-    MemorySnapshot(StoreContents contents, ClockMap wantedBase, byte[] fromKey, Lineage lineage, Runnable onClose) {
+    MemorySnapshot(StoreContents contents, SnapshotRequest request, Scope scope, Lineage lineage, Runnable onClose) {
+        ClockMap wantedBase = request.base();
+        byte[] fromKey = request.fromKey();
+        RangeSet ranges = request.ranges().intersect(scope.stored());
         this.map = contents.applied();
         this.onClose = onClose;
         boolean isWhole = !new CausalContext(lineage, wantedBase).covers(contents.reclaimed());
@@ -42,10 +48,11 @@ final class MemorySnapshot implements SnapshotReader {
         SortedMap<Key, RecordState> lacking = new TreeMap<>(contents.records());
         lacking.replaceAll((_, state) -> state.lacking(held));
         lacking.values().removeIf(RecordState::isEmpty);
-        lacking.keySet().removeIf(key -> Arrays.compareUnsigned(RowKeys.of(key), fromKey) < 0);
+        lacking.keySet().removeIf(key -> !ranges.contains(key) || Arrays.compareUnsigned(RowKeys.of(key), fromKey) < 0);
 
         int id = Objects.hash(contents.writes(), base, Arrays.hashCode(fromKey));
         ByteWriter header = new ByteWriter().fixedInt(id).varLong(0).varLong(lacking.size());
+        ranges.writeTo(header);
         header.list(held.clocksMissing(map), Clock::writeTo);
         base.writeTo(header);
         map.writeTo(header);

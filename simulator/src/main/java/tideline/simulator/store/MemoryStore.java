@@ -18,6 +18,7 @@ import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.merge.RecordState;
+import tideline.record.range.RangeSet;
 import tideline.simulator.audit.AuditedStore;
 import tideline.simulator.audit.StoreImage;
 import tideline.simulator.model.Ledger;
@@ -30,6 +31,7 @@ import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotCost;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
+import tideline.store.api.SnapshotRequest;
 import tideline.store.api.View;
 
 /**
@@ -184,9 +186,9 @@ public final class MemoryStore implements AuditedStore {
     }
 
     @Override
-    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
+    public SnapshotReader readSnapshot(SnapshotRequest request) {
         openSnapshots++;
-        return new MemorySnapshot(shown, base, fromKey, lineage, () -> openSnapshots--)
+        return new MemorySnapshot(shown, request, scope(), lineage, () -> openSnapshots--)
                 .withLastChunkBad(isLastBlockBad);
     }
 
@@ -208,13 +210,18 @@ public final class MemoryStore implements AuditedStore {
 
     /** Of what was last flushed, so that it is out of date as a real one is. */
     @Override
-    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
+    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey, RangeSet ranges) {
         if (!preparesSnapshots || isLastBlockBad || !new CausalContext(lineage, base).covers(reclaimed())) {
             return null;
         }
         openSnapshots++;
         return new MemoryPreparedSnapshot(
-                new MemorySnapshot(flushed, base, fromKey, lineage, () -> openSnapshots--),
+                new MemorySnapshot(
+                        flushed,
+                        new SnapshotRequest(base, fromKey, ClockMap.EMPTY, ranges),
+                        scope(),
+                        lineage,
+                        () -> openSnapshots--),
                 () -> ++preparedChunksRead % PREPARED_CHUNKS_PER_LOSS == 0);
     }
 

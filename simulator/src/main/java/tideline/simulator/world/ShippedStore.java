@@ -20,6 +20,7 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.large.LargeRecord;
 import tideline.record.origin.WritePreparer;
+import tideline.record.range.RangeSet;
 import tideline.simulator.audit.AuditedStore;
 import tideline.simulator.audit.QueryAudit;
 import tideline.simulator.audit.ReadAudit;
@@ -39,6 +40,7 @@ import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotCost;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
+import tideline.store.api.SnapshotRequest;
 import tideline.store.api.View;
 import tideline.store.memtable.MemtableBudget;
 import tideline.store.snapshot.prepared.PreparationPolicy;
@@ -241,13 +243,8 @@ final class ShippedStore implements AuditedStore {
     }
 
     @Override
-    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
-        return snapshots.track(store.readSnapshot(base, fromKey));
-    }
-
-    @Override
-    public SnapshotReader readSnapshot(ClockMap base, byte[] fromKey, ClockMap knownClocks) {
-        return snapshots.track(store.readSnapshot(base, fromKey, knownClocks));
+    public SnapshotReader readSnapshot(SnapshotRequest request) {
+        return snapshots.track(store.readSnapshot(request));
     }
 
     @Override
@@ -275,8 +272,8 @@ final class ShippedStore implements AuditedStore {
     }
 
     @Override
-    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
-        return store.preparedSnapshot(base, fromKey);
+    public @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey, RangeSet ranges) {
+        return store.preparedSnapshot(base, fromKey, ranges);
     }
 
     /** As a crash does, wherever its background work has got to. */

@@ -11,6 +11,7 @@ import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
+import tideline.record.range.RangeSet;
 import tideline.record.range.Scope;
 
 /**
@@ -100,18 +101,11 @@ public interface Store extends AutoCloseable {
     /** Blocks until {@link #flushed} covers all that was applied before the call. From any thread. */
     void flush();
 
-    /**
-     * Starts a snapshot that leaves out whatever {@code base} covers. If that is below the reclaimed map, the tombstones
-     * that its holder lacks may be gone, so the snapshot is whole, and its receiver works them out. From any thread.
-     *
-     * @param fromKey empty, or the {@link SnapshotChunk#completeBefore} that an earlier snapshot had reached, which may
-     *     have been another replica's
-     */
-    SnapshotReader readSnapshot(ClockMap base, byte[] fromKey);
+    /** Starts a snapshot. From any thread. */
+    SnapshotReader readSnapshot(SnapshotRequest request);
 
-    /** It may also leave out the lineage of {@code knownClocks}, which an earlier snapshot has brought. */
-    default SnapshotReader readSnapshot(ClockMap base, byte[] fromKey, ClockMap knownClocks) {
-        return readSnapshot(base, fromKey);
+    default SnapshotReader readSnapshot(ClockMap base, byte[] fromKey) {
+        return readSnapshot(new SnapshotRequest(base, fromKey, ClockMap.EMPTY, RangeSet.ALL));
     }
 
     default SnapshotReader readSnapshot(ClockMap base) {
@@ -149,7 +143,7 @@ public interface Store extends AutoCloseable {
      *
      * @return null if nothing that is prepared reaches back to {@code base}
      */
-    default @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey) {
+    default @Nullable PreparedSnapshot preparedSnapshot(ClockMap base, byte[] fromKey, RangeSet ranges) {
         return null;
     }
 

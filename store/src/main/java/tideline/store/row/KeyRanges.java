@@ -14,4 +14,11 @@ public final class KeyRanges {
                         .map(range -> new KeyRange(range.fromKey(), range.untilKey()))
                         .toList();
     }
+
+    /** The parts of the ranges that lie within one more. */
+    public static List<KeyRange> within(RangeSet ranges, KeyRange limit) {
+        return of(ranges).stream()
+                .flatMap(range -> range.within(limit).stream())
+                .toList();
+    }
 }

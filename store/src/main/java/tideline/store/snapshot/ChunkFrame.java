@@ -32,7 +32,9 @@ public record ChunkFrame(Kind kind, long snapshot, long number, byte[] payload) 
         SHARD_PAGE,
         SHARD_END,
         /** In a snapshot that is whole: the source's reclaimed map, and the key from which no record is left out. */
-        RECLAIMED
+        RECLAIMED,
+        /** Before any rows, in a snapshot that does not have every record: the ranges that it has. */
+        RANGES
     }
 
     /** What a chunk with this number takes besides its payload. */
@@ -48,7 +50,7 @@ public record ChunkFrame(Kind kind, long snapshot, long number, byte[] payload) 
                 "bad chunk checksum");
         ByteReader in = new ByteReader(bytes, 0, end);
         MalformedException.unless(in.oneByte() == FORMAT, "unknown snapshot format");
-        Kind kind = Kind.values()[(int) in.upTo(Kind.RECLAIMED.ordinal())];
+        Kind kind = Kind.values()[(int) in.upTo(Kind.RANGES.ordinal())];
         return new ChunkFrame(kind, in.fixedLong(), in.varLong(), in.raw(in.remaining()));
     }
 

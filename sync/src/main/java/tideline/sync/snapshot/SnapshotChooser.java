@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.log.LogExtent;
+import tideline.record.range.RangeSet;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotCost;
 import tideline.sync.host.Environment;
@@ -43,7 +44,7 @@ public final class SnapshotChooser {
     @Nullable
     PreparedSnapshot openPrepared(ClockMap base, byte[] fromKey) {
         return costOfPrepared(base) != null && choose(base).isPrepared()
-                ? env.store().preparedSnapshot(base, fromKey)
+                ? env.store().preparedSnapshot(base, fromKey, RangeSet.ALL)
                 : null;
     }
 
@@ -59,7 +60,7 @@ public final class SnapshotChooser {
 
     /** With the writes that have come since it was prepared, which follow it as a delta. */
     private @Nullable SnapshotCost costOfPrepared(ClockMap base) {
-        try (PreparedSnapshot prepared = env.store().preparedSnapshot(base, FIRST_KEY)) {
+        try (PreparedSnapshot prepared = env.store().preparedSnapshot(base, FIRST_KEY, RangeSet.ALL)) {
             CausalContext held = env.causalContext(base);
             if (prepared == null
                     || held.covers(prepared.map())

@@ -14,8 +14,10 @@ import tideline.base.budget.HeapShare;
 import tideline.base.disk.Disk;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.record.range.RangeSet;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotReader;
+import tideline.store.api.SnapshotRequest;
 import tideline.sync.custody.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -296,7 +298,7 @@ public final class SnapshotPool {
     }
 
     private Opened open(Supplier<Spool> spools, ClockMap base, byte[] fromKey, ClockMap knownClocks) {
-        SnapshotReader reader = env.store().readSnapshot(base, fromKey, knownClocks);
+        SnapshotReader reader = env.store().readSnapshot(new SnapshotRequest(base, fromKey, knownClocks, RangeSet.ALL));
         try {
             return new Opened(reader, spools.get());
         } catch (RuntimeException failure) {

@@ -20,6 +20,7 @@ import tideline.record.block.Block;
 import tideline.record.page.NumberedHeads;
 import tideline.record.page.PageContext;
 import tideline.record.page.PageReader;
+import tideline.record.range.RangeSet;
 import tideline.store.row.RowCursor;
 import tideline.store.snapshot.ChunkFrame;
 import tideline.store.snapshot.ChunkFrame.Kind;
@@ -154,6 +155,11 @@ final class ChunkStager {
             case START -> start(new ByteReader(payload));
             case CLOCKS -> clocks.learn(new ByteReader(payload).list(Clock::readFrom));
             case RECLAIMED -> beginJoin(new ByteReader(payload));
+            case RANGES ->
+                MalformedException.unless(
+                        RangeSet.readFrom(new ByteReader(payload))
+                                .contains(tables.scope().stored()),
+                        "the snapshot lacks records that this replica keeps");
             case ROWS, MORE_OF_A_ROW -> addPage(kind, payload);
             case PAGE_MAP -> shards.addPageMap(payload);
             case SHARD_PAGE -> shards.addPage(payload, snapshot, highestStamp);

@@ -31,15 +31,24 @@ final class BandSelection implements PreparedSnapshot {
 
     private record Stored(PageExtent extent) implements Payload {}
 
+    /** Part of a page that has rows outside the receiver's ranges. */
+    private record Cut(PageCutter.Page page, int part) implements Payload {}
+
     private final PreparedCatalog catalog;
+    private final PageCutter cutter;
     private final Function<PageExtent, byte[]> files;
     private final Consumer<BandSelection> onClose;
     private final long id;
     private final List<Payload> payloads = new ArrayList<>();
 
     private BandSelection(
-            long id, PreparedCatalog catalog, Function<PageExtent, byte[]> files, Consumer<BandSelection> onClose) {
+            long id,
+            PreparedCatalog catalog,
+            WantedBands wanted,
+            Function<PageExtent, byte[]> files,
+            Consumer<BandSelection> onClose) {
         this.id = id;
+        this.cutter = new PageCutter(wanted.ranges(), wanted.lineage(), files);
         this.catalog = catalog;
         this.files = files;
         this.onClose = onClose;
@@ -49,28 +58,27 @@ final class BandSelection implements PreparedSnapshot {
     static Optional<BandSelection> select(
             long id,
             PreparedCatalog catalog,
-            CausalContext base,
-            byte[] fromKey,
+            WantedBands wanted,
             Function<PageExtent, byte[]> files,
             Consumer<BandSelection> onClose) {
+        CausalContext base = wanted.base();
         Map<Long, Long> counts = new HashMap<>();
         Function<BandCheckpoint, Long> missing =
                 checkpoint -> counts.computeIfAbsent(checkpoint.number(), _ -> base.countMissing(checkpoint.map()));
-        List<Shard> shards = catalog.shards().stream()
-                .filter(shard -> shard.range().notBelow(fromKey).isPresent())
-                .toList();
+        List<Shard> shards = catalog.shards().stream().filter(wanted::needs).toList();
         if (missing.apply(catalog.through()) == 0
                 || shards.stream().anyMatch(shard -> missing.apply(shard.floor()) > 0)) {
             return Optional.empty();
         }
-        BandSelection chunks = new BandSelection(id, catalog, files, onClose);
-        SnapshotScanner.writeOpening(catalog.through().map(), catalog.highestStamp(), base, chunks::addInline);
+        BandSelection chunks = new BandSelection(id, catalog, wanted, files, onClose);
+        SnapshotScanner.writeOpening(
+                catalog.through().map(), catalog.highestStamp(), base, wanted.ranges(), chunks::addInline);
         Set<Long> mapsSent = new HashSet<>();
         for (Shard shard : shards) {
             // Each band is judged alone, so one old write that the base lacks does not cost all the bands since.
             shard.bands().stream()
                     .filter(band -> missing.apply(band.through()) > missing.apply(band.after()))
-                    .forEach(band -> chunks.add(band, mapsSent));
+                    .forEach(band -> chunks.add(band, wanted.divides(shard), mapsSent));
             chunks.payloads.add(
                     new Inline(Kind.SHARD_END, new byte[0], shard.range().until()));
         }
@@ -91,6 +99,9 @@ final class BandSelection implements PreparedSnapshot {
                     + switch (payloads.get(number)) {
                         case Inline inline -> inline.bytes().length;
                         case Stored(PageExtent extent) -> extent.sizeBytes();
+                        // As it is stored, since only cutting it would tell.
+                        case Cut(PageCutter.Page page, int part) ->
+                            page.extents().get(part).sizeBytes();
                     };
         }
         return total;
@@ -106,10 +117,9 @@ final class BandSelection implements PreparedSnapshot {
         return switch (payloads.get(number)) {
             case Inline(Kind kind, byte[] bytes, var completeBefore) ->
                 new SnapshotChunk(new ChunkFrame(kind, id, number, bytes).toBytes(), completeBefore);
-            case Stored(PageExtent extent) -> {
-                Kind kind = extent.endsPage() ? Kind.SHARD_PAGE : Kind.PART;
-                yield new SnapshotChunk(new ChunkFrame(kind, id, number, files.apply(extent)).toBytes(), null);
-            }
+            case Stored(PageExtent extent) -> chunkOf(extent, number, files.apply(extent));
+            case Cut(PageCutter.Page page, int part) ->
+                chunkOf(page.extents().get(part), number, cutter.partOf(page, part));
         };
     }
 
@@ -123,12 +133,22 @@ final class BandSelection implements PreparedSnapshot {
         return catalog;
     }
 
-    private void add(Band band, Set<Long> mapsSent) {
+    private SnapshotChunk chunkOf(PageExtent extent, int number, byte[] payload) {
+        Kind kind = extent.endsPage() ? Kind.SHARD_PAGE : Kind.PART;
+        return new SnapshotChunk(new ChunkFrame(kind, id, number, payload).toBytes(), null);
+    }
+
+    private void add(Band band, boolean isCut, Set<Long> mapsSent) {
         BandCheckpoint packedAt = band.packedAt();
         if (mapsSent.add(packedAt.number())) {
             addInline(Kind.PAGE_MAP, ShardMerger.pageMapPayload(packedAt.number(), packedAt.map()));
         }
-        band.extents().forEach(extent -> payloads.add(new Stored(extent)));
+        for (PageCutter.Page page : PageCutter.pagesOf(band)) {
+            for (int part = 0; part < page.extents().size(); part++) {
+                payloads.add(
+                        isCut ? new Cut(page, part) : new Stored(page.extents().get(part)));
+            }
+        }
     }
 
     private void addInline(Kind kind, byte[] bytes) {

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.CausalContext;
 import tideline.store.api.PreparedSnapshot;
 
 /** The catalog that snapshots are cut from, the snapshots that are open, and any damage that they found. Thread-safe. */
@@ -41,11 +40,11 @@ final class PublishedCatalog {
         }
     }
 
-    synchronized Optional<PreparedSnapshot> open(long id, CausalContext base, byte[] fromKey) {
+    synchronized Optional<PreparedSnapshot> open(long id, WantedBands wanted) {
         if (catalog == null || hasDamage()) {
             return Optional.empty();
         }
-        Optional<BandSelection> chunks = BandSelection.select(id, catalog, base, fromKey, this::read, this::close);
+        Optional<BandSelection> chunks = BandSelection.select(id, catalog, wanted, this::read, this::close);
         chunks.ifPresent(open::add);
         return chunks.map(PreparedSnapshot.class::cast);
     }

@@ -13,6 +13,7 @@ import tideline.base.disk.FileTrees;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.record.range.RangeSet;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.snapshot.RowSource;
 import tideline.store.snapshot.install.ShardMerger;
@@ -85,12 +86,14 @@ public final class SnapshotPreparer implements AutoCloseable {
     }
 
     /** See {@link tideline.store.api.Store#preparedSnapshot}. */
-    public @Nullable PreparedSnapshot open(ClockMap base, byte[] fromKey) {
+    public @Nullable PreparedSnapshot open(ClockMap base, byte[] fromKey, RangeSet ranges) {
         PreparedCatalog catalog = published.get();
         return catalog == null || flushedSince(catalog, store.flushed()).isEmpty()
                 ? null
                 : published
-                        .open(host.random().nextLong(), new CausalContext(lineage, base), fromKey)
+                        .open(
+                                host.random().nextLong(),
+                                new WantedBands(lineage, new CausalContext(lineage, base), fromKey, ranges))
                         .orElse(null);
     }
 

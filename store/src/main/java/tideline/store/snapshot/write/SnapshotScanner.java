@@ -17,9 +17,12 @@ import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.record.page.NumberedHeads;
+import tideline.record.range.RangeSet;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotReader;
+import tideline.store.api.SnapshotRequest;
 import tideline.store.row.KeyRange;
+import tideline.store.row.KeyRanges;
 import tideline.store.snapshot.ChunkFrame;
 import tideline.store.snapshot.ChunkFrame.Kind;
 import tideline.store.snapshot.RowSource;
@@ -38,9 +41,6 @@ public final class SnapshotScanner implements SnapshotReader {
     private static final int MOST_CHUNK_BYTES = 256 << 10;
 
     public record Limits(int threads, int pageBytes) {}
-
-    /** As for {@link tideline.store.api.Store#readSnapshot}. */
-    public record Wanted(ClockMap base, byte[] fromKey, ClockMap knownClocks) {}
 
     private final RowSource source;
     private final ClockMap leftOut;
@@ -61,7 +61,7 @@ public final class SnapshotScanner implements SnapshotReader {
     private volatile boolean closed;
 
     /** Takes over the source. */
-    public SnapshotScanner(RowSource source, Lineage lineage, Wanted wanted, Limits limits, StoreHost host) {
+    public SnapshotScanner(RowSource source, Lineage lineage, SnapshotRequest wanted, Limits limits, StoreHost host) {
         ClockMap wantedBase = wanted.base();
         byte[] fromKey = wanted.fromKey();
         boolean isWhole = !new CausalContext(lineage, wantedBase).covers(source.reclaimed());
@@ -74,12 +74,18 @@ public final class SnapshotScanner implements SnapshotReader {
         CausalContext unchanging = base.copy();
         this.pagers = ThreadLocal.withInitial(
                 () -> new RowPager(new CachedCausalContext(unchanging.copy()), heads, limits.pageBytes()));
+        RangeSet records = wanted.ranges().intersect(source.scope().stored());
         this.ranges = source.ranges().stream()
+                .flatMap(range -> KeyRanges.within(records, range).stream())
                 .flatMap(range -> range.notBelow(fromKey).stream())
                 .iterator();
         base.add(wanted.knownClocks());
         writeOpening(
-                source.applied(), source.highestStamp(), base, (kind, payload) -> ready.add(new Packed(kind, payload)));
+                source.applied(),
+                source.highestStamp(),
+                base,
+                records,
+                (kind, payload) -> ready.add(new Packed(kind, payload)));
         if (isWhole) {
             ByteWriter reclaimed = new ByteWriter();
             source.reclaimed().writeTo(reclaimed);
@@ -88,10 +94,16 @@ public final class SnapshotScanner implements SnapshotReader {
     }
 
     /** Gives the payloads that come before any rows. */
-    public static void writeOpening(ClockMap map, long highestStamp, CausalContext base, BiConsumer<Kind, byte[]> out) {
+    public static void writeOpening(
+            ClockMap map, long highestStamp, CausalContext base, RangeSet records, BiConsumer<Kind, byte[]> out) {
         ByteWriter start = new ByteWriter().fixedLong(highestStamp);
         map.writeTo(start);
         out.accept(Kind.START, start.toBytes());
+        if (!records.isAll()) {
+            ByteWriter payload = new ByteWriter();
+            records.writeTo(payload);
+            out.accept(Kind.RANGES, payload.toBytes());
+        }
         List<Clock> clocks = base.clocksMissing(map);
         for (int next = 0; next < clocks.size(); ) {
             List<Clock> some = new ArrayList<>();

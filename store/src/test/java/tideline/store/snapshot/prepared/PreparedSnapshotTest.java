@@ -28,6 +28,7 @@ import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.range.RangeSet;
 import tideline.store.RocksStore;
 import tideline.store.TestDepot;
 import tideline.store.TestReplica;
@@ -118,7 +119,8 @@ class PreparedSnapshotTest {
         int legs = 0;
         try (SnapshotInstaller installer = train.store.stageSnapshot()) {
             for (; fromKey != null; legs++) {
-                try (PreparedSnapshot snapshot = depot.replica.store.preparedSnapshot(ClockMap.EMPTY, fromKey)) {
+                try (PreparedSnapshot snapshot =
+                        depot.replica.store.preparedSnapshot(ClockMap.EMPTY, fromKey, RangeSet.ALL)) {
                     installer.begin(snapshot.map());
                     fromKey = null;
                     for (int number = 0; number < snapshot.chunks() && fromKey == null; number++) {
