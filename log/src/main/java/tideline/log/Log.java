@@ -3,6 +3,7 @@ package tideline.log;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.Disk;
 import tideline.base.disk.DiskFullException;
@@ -99,13 +100,16 @@ public final class Log implements AutoCloseable {
 
     /** Whether whoever holds this can be brought up to date from the log. */
     public boolean canServe(CausalContext held) {
-        return held.covers(extent().oldest()) && damaged.missing().stream().allMatch(held::covers);
+        return held.covers(extent().oldest()) && unservable().allMatch(held::covers);
     }
 
-    /** As {@link #extent}, with an oldest map that also has the writes which cannot be read now, and so may go back. */
+    /**
+     * As {@link #extent}, with an oldest map that also has the writes which cannot be read now, and so may go back. It has all
+     * that sparse blocks cover as well, since they lack most of their writes.
+     */
     public LogExtent servable() {
         LogExtent extent = extent();
-        ClockMap oldest = damaged.missing().stream().reduce(extent.oldest(), (one, other) -> one.join(other, lineage));
+        ClockMap oldest = unservable().reduce(extent.oldest(), (one, other) -> one.join(other, lineage));
         return new LogExtent(
                 oldest,
                 extent.newest(),
@@ -225,16 +229,20 @@ public final class Log implements AutoCloseable {
     }
 
     /**
-     * As {@link #read}, for a reader that adds what it is given to {@code held}, and does not count on positions. It is
-     * led round damage that {@link #repair} has given up on, if it holds what is missing there.
+     * As {@link #read}, for a peer, which adds what it is given to {@code held}, and does not count on positions. It is
+     * led round damage that {@link #repair} has given up on, if it holds what is missing there. It is never given a sparse
+     * block: one that it lacks is {@link LogRead.Gone}.
      */
     public LogRead readAroundDamage(long position, long limit, CausalContext held, int maxBytes) {
         LogRead read = read(position, limit, held, maxBytes);
         if (read instanceof LogRead.Damaged(long through)) {
             Segment segment = catalog.index().holding(through - 1);
-            return damaged.has(segment) ? damaged.readAround(segment, position, held, maxBytes) : read;
+            read = damaged.has(segment) ? damaged.readAround(segment, position, held, maxBytes) : read;
         }
-        return read;
+        return read instanceof LogRead.Found(var blocks, long _)
+                        && blocks.stream().anyMatch(Block::isSparse)
+                ? new LogRead.Gone()
+                : read;
     }
 
     /**
@@ -302,6 +310,12 @@ public final class Log implements AutoCloseable {
     @Override
     public void close() {
         appender.close();
+    }
+
+    /** The writes above the oldest map that no peer can be sent. */
+    private Stream<ClockMap> unservable() {
+        ClockMap sparse = catalog.index().open().sparse();
+        return Stream.concat(damaged.missing().stream(), sparse.isEmpty() ? Stream.empty() : Stream.of(sparse));
     }
 
     private SegmentCheck check(Segment segment) {

@@ -29,6 +29,9 @@ import tideline.record.block.Block;
  *
  * <p>Each segment's head names all the writes before it, and {@link OpenSpans} does the same for the end of the last.
  * So what a gap held is known, and a segment is deleted only once all of that is back, never for being unreadable.
+ *
+ * <p>It never hands out a sparse block, whose scope may no longer be the replica's. Depots have those writes, and the blocks
+ * that follow wait for them.
  */
 public final class SalvagedLog {
     private static final String PRINTED = "printed";
@@ -110,7 +113,7 @@ public final class SalvagedLog {
 
     /** Makes a log to set aside in place of one that has gone. It has no blocks, and only names these writes. */
     public static void standIn(Disk disk, ClockMap writes) {
-        var head = new SegmentHead(0, writes, ClockMap.EMPTY, ArrivalTimes.at(0));
+        var head = new SegmentHead(0, writes, ClockMap.EMPTY, ClockMap.EMPTY, ArrivalTimes.at(0));
         disk.replace(
                 SegmentName.raw(1).file(), CommitFile.headed(1, head.toBytes()).toBytes());
     }
@@ -173,7 +176,7 @@ public final class SalvagedLog {
                     ClockMap end = hasSpans ? spans.through(blocks.get(i)).orElse(piece.end()) : piece.end();
                     before = before.union(end == null ? UNKNOWN : GapContents.upTo(i, blocks, lineage, held, end));
                 }
-                if (!held.covers(blocks.get(i).ranges())) {
+                if (isToPlace(blocks.get(i), held)) {
                     action.accept(before, blocks.get(i));
                 }
                 before = before.advance(blocks.get(i).ranges());
@@ -191,7 +194,7 @@ public final class SalvagedLog {
         CausalContext grown = held.copy();
         List<Block> offered = new ArrayList<>();
         for (Block block : passesGap ? blocks : blocks.subList(0, beforeGap)) {
-            if (!grown.admits(block.ranges())) {
+            if (!grown.admits(block.ranges()) || (block.isSparse() && !grown.covers(block.ranges()))) {
                 break;
             }
             if (!grown.covers(block.ranges())) {
@@ -216,7 +219,7 @@ public final class SalvagedLog {
         return blocksFrom(placed).anyMatch(block -> {
             var ticks = new TickSet();
             ticks.add(block.ranges());
-            return !ticks.minus(held).minus(parked).isEmpty();
+            return !block.isSparse() && !ticks.minus(held).minus(parked).isEmpty();
         });
     }
 
@@ -226,7 +229,7 @@ public final class SalvagedLog {
         while (first < segments.size() && endOf(first) instanceof ClockMap end && held.covers(end)) {
             first++;
         }
-        return blocksFrom(first).filter(block -> !held.covers(block.ranges()));
+        return blocksFrom(first).filter(block -> isToPlace(block, held));
     }
 
     /**
@@ -386,7 +389,11 @@ public final class SalvagedLog {
     }
 
     private static boolean areHeld(Piece piece, CausalContext held) {
-        return piece.remains().blocks().stream().allMatch(block -> held.covers(block.ranges()));
+        return piece.remains().blocks().stream().noneMatch(block -> isToPlace(block, held));
+    }
+
+    private static boolean isToPlace(Block block, CausalContext held) {
+        return !block.isSparse() && !held.covers(block.ranges());
     }
 
     private @Nullable Piece firstUnplaced(CausalContext held) {

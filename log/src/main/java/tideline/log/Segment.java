@@ -10,12 +10,14 @@ import tideline.record.block.Block;
  *
  * @param end the position after its last write
  * @param after the newest map at its end
+ * @param sparse the writes that sparse blocks have covered up to its end, of which the log has only some
  */
 record Segment(
         SegmentName name,
         SegmentHead head,
         long end,
         ClockMap after,
+        ClockMap sparse,
         ArrivalTimes arrivalTimes,
         long sizeBytes,
         PositionOffsets offsets) {
@@ -23,7 +25,8 @@ record Segment(
     static Segment empty(SegmentName name, SegmentHead head, long headBytes) {
         ArrivalTimes asOldAsPrevious = ArrivalTimes.at(head.previousArrivals().lastMillis());
         PositionOffsets offsets = new PositionOffsets(head.start(), headBytes);
-        return new Segment(name, head, head.start(), head.checkpoint(), asOldAsPrevious, headBytes, offsets);
+        return new Segment(
+                name, head, head.start(), head.checkpoint(), head.sparse(), asOldAsPrevious, headBytes, offsets);
     }
 
     long number() {
@@ -36,7 +39,7 @@ record Segment(
 
     /** Roughly. Its map has a tick for each clock, and mostly shares the clocks with the map before. */
     long heapBytes() {
-        return 1_000 + 9L * after.size();
+        return 1_000 + 9L * (after.size() + sparse.size());
     }
 
     boolean isEmpty() {
@@ -61,33 +64,42 @@ record Segment(
     Segment with(List<Block> blocks, long wallMillis) {
         long newEnd = end;
         ClockMap newest = after;
+        ClockMap covered = sparse;
         for (Block block : blocks) {
             newEnd += block.writeCount();
             newest = newest.advance(block.ranges());
+            covered = block.isSparse() ? covered.advance(block.ranges()) : covered;
         }
         ArrivalTimes widened = new ArrivalTimes(isEmpty() ? wallMillis : arrivalTimes.firstMillis(), wallMillis);
-        return new Segment(name, head, newEnd, newest, widened, sizeBytes, offsets);
+        return new Segment(name, head, newEnd, newest, covered, widened, sizeBytes, offsets);
     }
 
     Segment sealedBy(SegmentHead next, long finalSizeBytes) {
         return new Segment(
-                name, head, next.start(), next.checkpoint(), next.previousArrivals(), finalSizeBytes, offsets);
+                name,
+                head,
+                next.start(),
+                next.checkpoint(),
+                next.sparse(),
+                next.previousArrivals(),
+                finalSizeBytes,
+                offsets);
     }
 
     Segment repacked(long headBytes, long newSizeBytes) {
         PositionOffsets fresh = new PositionOffsets(start(), headBytes);
-        return new Segment(SegmentName.repacked(number()), head, end, after, arrivalTimes, newSizeBytes, fresh);
+        return new Segment(SegmentName.repacked(number()), head, end, after, sparse, arrivalTimes, newSizeBytes, fresh);
     }
 
     Segment endingWith(ClockMap newest) {
-        return new Segment(name, head, end, newest, arrivalTimes, sizeBytes, offsets);
+        return new Segment(name, head, end, newest, sparse, arrivalTimes, sizeBytes, offsets);
     }
 
     Segment sized(long newSizeBytes) {
-        return new Segment(name, head, end, after, arrivalTimes, newSizeBytes, offsets);
+        return new Segment(name, head, end, after, sparse, arrivalTimes, newSizeBytes, offsets);
     }
 
     Segment notAfter(long wallMillis) {
-        return new Segment(name, head, end, after, arrivalTimes.notAfter(wallMillis), sizeBytes, offsets);
+        return new Segment(name, head, end, after, sparse, arrivalTimes.notAfter(wallMillis), sizeBytes, offsets);
     }
 }

@@ -162,7 +162,8 @@ final class SegmentAppender implements AutoCloseable {
 
         Segment last = open();
         ClockMap newest = installed.isEmpty() ? last.after() : last.after().join(installed, lineage);
-        SegmentHead head = new SegmentHead(last.end(), newest, installed, last.arrivalTimes());
+        ClockMap sparse = last.sparse().join(ClockMap.EMPTY, lineage);
+        SegmentHead head = new SegmentHead(last.end(), newest, installed, sparse, last.arrivalTimes());
         SegmentName name = SegmentName.raw(last.number() + 1);
         byte[] headed = CommitFile.headed(name.number(), head.toBytes()).toBytes();
         disk.replace(name.file(), headed);

@@ -55,6 +55,7 @@ public record Parcel(
     public Parcel {
         blocks = List.copyOf(blocks);
         MalformedException.unless(!blocks.isEmpty(), "a parcel has no writes");
+        MalformedException.unless(blocks.stream().noneMatch(Block::isSparse), "a parcel has a sparse block");
         MalformedException.unless(!isBlind || lastTagsOf(blocks).size() == 1, "a blind parcel has several clocks");
     }
 
