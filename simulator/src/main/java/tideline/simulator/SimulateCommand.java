@@ -53,6 +53,11 @@ public final class SimulateCommand implements Callable<Integer> {
     boolean damages;
 
     @Option(
+            names = "--scopes",
+            description = "Give most trains a scope. It may be combined with --revocations or --damage.")
+    boolean hasScopes;
+
+    @Option(
             names = "--wider",
             description = "Add to each seed one of the faults that still find open bugs, so some seeds fail.")
     boolean addsWiderFaults;
@@ -120,6 +125,11 @@ public final class SimulateCommand implements Callable<Integer> {
         }
         if (addsWiderFaults) {
             return Simulation.WIDER;
+        }
+        if (hasScopes) {
+            return damages
+                    ? Simulation.SCOPES_AND_DAMAGE
+                    : revokes ? Simulation.SCOPES_AND_REVOCATIONS : Simulation.SCOPES;
         }
         return damages ? Simulation.DAMAGE : revokes ? Simulation.REVOCATIONS : Simulation.PROTOCOL;
     }

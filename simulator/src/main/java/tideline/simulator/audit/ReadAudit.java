@@ -10,6 +10,7 @@ import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.Write;
 import tideline.record.merge.RecordState;
+import tideline.record.range.Scope;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
@@ -20,10 +21,11 @@ import tideline.store.api.View;
 /** Holds a real store's reads against a replica that has merged the same writes in order, and never reclaims. */
 public final class ReadAudit {
     private final Ledger ledger;
-    private StoreContents expected = StoreContents.EMPTY;
+    private StoreContents expected;
 
-    public ReadAudit(Ledger ledger) {
+    public ReadAudit(Ledger ledger, Scope scope) {
         this.ledger = ledger;
+        expected = StoreContents.emptyWithin(scope);
     }
 
     /** What a store must show that has applied this, which is no less than at the last call. */
@@ -38,10 +40,12 @@ public final class ReadAudit {
             for (int number : writes.minus(expected.writes()).numbers().toArray()) {
                 Write write = ledger.write(number);
                 ledger.requireWithin(ledger.pastOf(number), writes, "a write is shown without writes that it followed");
-                records.merge(write.key(), RecordState.of(write), RecordState::merge);
+                if (expected.scope().contains(write.key())) {
+                    records.merge(write.key(), RecordState.of(write), RecordState::merge);
+                }
                 highestStamp = Math.max(highestStamp, write.stamp());
             }
-            expected = new StoreContents(records, applied, highestStamp, writes, ClockMap.EMPTY);
+            expected = new StoreContents(records, applied, highestStamp, writes, ClockMap.EMPTY, expected.scope());
         }
         return expected;
     }

@@ -37,6 +37,9 @@ public final class StorageAudit {
 
     private long firstPosition;
     private WriteSet inLog = WriteSet.EMPTY;
+    /** Those of the log's writes that only a sparse block stands for. */
+    private WriteSet inSlices = WriteSet.EMPTY;
+
     private WriteSet held;
     private WriteSet belowCutoff = WriteSet.EMPTY;
     private @Nullable LogExtent checkedExtent;
@@ -65,7 +68,7 @@ public final class StorageAudit {
         return belowCutoff;
     }
 
-    /** Those below the cutoff, and those that a test has damaged in the log. */
+    /** Those below the cutoff, those that slices cover, and those that a test has damaged in the log. */
     public WriteSet unservable() {
         ClockMap oldest = log.servable().oldest();
         return oldest.equals(log.extent().oldest()) ? belowCutoff : ledger.claimedBy(oldest);
@@ -108,12 +111,33 @@ public final class StorageAudit {
 
     private void note(Block block) {
         block.ranges().openings().forEach(ledger::opened);
+        if (block.isSparse()) {
+            noteSlice(block);
+            return;
+        }
         for (Write write : block.writes()) {
             int number = ledger.logged(write, name);
             Violation.unless(!inLog.contains(number), "%s is in the log twice", write.tag());
             numbers.add(number);
             inLog = inLog.plus(number);
         }
+    }
+
+    private void noteSlice(Block slice) {
+        Violation.unless(!store.scope().isAll(), "a full replica has logged a sparse block");
+        WriteSet covered = ledger.coveredBy(slice.ranges());
+        Violation.unless(!covered.overlaps(inLog), "a slice covers writes that are in the log already");
+        ledger.requireWithin(ledger.needingParcels(covered), WriteSet.EMPTY, "a slice covers unsettled writes");
+        WriteSet rows = WriteSet.of(slice.writes().stream().mapToInt(ledger::numberOf));
+        // A tag of a fork stands for two writes, of which the ledger knows one.
+        WriteSet certain = WriteSet.of(covered.numbers()
+                .filter(number -> !Ledger.isForked(ledger.write(number).key())));
+        WriteSet wanted = ledger.within(store.scope(), certain);
+        ledger.requireWithin(wanted, rows, "a slice lacks writes within the scope");
+        ledger.requireWithin(rows.within(certain), wanted, "a slice has writes outside the scope");
+        covered.numbers().forEach(numbers::add);
+        inLog = inLog.plus(covered);
+        inSlices = inSlices.plus(covered);
     }
 
     private void forgetTruncatedWrites(LogExtent extent) {
@@ -132,7 +156,8 @@ public final class StorageAudit {
         if (checkedExtent == null || !extent.newest().equals(checkedExtent.newest())) {
             WriteSet claimed = ledger.claimedBy(extent.newest());
             ledger.requireWithin(held, claimed, "writes that were durable are gone");
-            ledger.reachedDisk(claimed.minus(held), name, role);
+            // A cover is no copy. What a scoped train keeps of the unsettled writes is in its outbox.
+            ledger.reachedDisk(store.scope().isAll() ? claimed.minus(held) : WriteSet.EMPTY, name, role);
             if (role == Role.DEPOT) {
                 ledger.loggedByDepot(claimed.minus(held), retired.containsAll(peers));
             }
@@ -144,6 +169,9 @@ public final class StorageAudit {
         ledger.requireWithin(held, inLog.plus(store.flushedWrites()), "the newest map says more than the disk holds");
         ledger.requireWithin(held, inLog.plus(belowCutoff), "writes above the cutoff are not in the log");
         ledger.requireWithin(inLog.plus(belowCutoff), held, "the newest map is behind the log");
+        if (!inSlices.isEmpty()) {
+            ledger.requireWithin(inSlices, unservable(), "the log offers writes that only a slice covers");
+        }
     }
 
     private void checkShown() {

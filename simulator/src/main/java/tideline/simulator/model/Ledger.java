@@ -9,15 +9,18 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.clock.TickRanges;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.merge.RecordState;
+import tideline.record.range.Scope;
 import tideline.sync.model.Role;
 
 /** The simulator's own record of every write ever made, which no crash or wipe can touch. */
@@ -224,6 +227,27 @@ public final class Ledger {
         return records;
     }
 
+    /** Those of the writes that are to records within a scope. */
+    public WriteSet within(Scope scope, WriteSet writes) {
+        return scope.isAll()
+                ? writes
+                : WriteSet.of(writes.numbers()
+                        .filter(number -> scope.contains(write(number).key())));
+    }
+
+    /** All that a block stands for, whether or not it has their rows. */
+    public WriteSet coveredBy(TickRanges ranges) {
+        return WriteSet.union(IntStream.range(0, ranges.size())
+                .mapToObj(index -> coveredBy(ranges, index))
+                .toList());
+    }
+
+    /** Likewise, of one of its clocks. */
+    public WriteSet coveredBy(TickRanges ranges, int index) {
+        return WriteSet.of(LongStream.rangeClosed(ranges.firstTick(index), ranges.lastTick(index))
+                .mapToInt(tick -> numberOf(new Tag(ranges.clock(index), tick))));
+    }
+
     /** Whether a store's records are what these writes add up to, as far as readers can tell. */
     public boolean addUpTo(WriteSet writes, SortedMap<Key, RecordState> records) {
         return StoreContents.visible(fold(writes))
@@ -288,7 +312,7 @@ public final class Ledger {
         }
     }
 
-    private static boolean isForked(Key key) {
+    public static boolean isForked(Key key) {
         return key.collection().equals(FORKED_COLLECTION);
     }
 

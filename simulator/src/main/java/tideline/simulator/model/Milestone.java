@@ -46,6 +46,12 @@ public enum Milestone {
     FAILED_SYNC,
     WRITE_REFUSED,
 
+    // These need scoped trains.
+    /** A depot lacked writes that a scoped train's slices covered. */
+    BELOW_SCOPED_CUTOFF,
+    PARCEL_FROM_SCOPED_TRAIN,
+    STRANDED_TRAIN_REPLACED,
+
     // These and all that follow need the shipped store.
     PREPARED_INSTALLED,
     PREPARED_AND_TRIMMED,
@@ -65,6 +71,10 @@ public enum Milestone {
     /** It answered at once, and so had not been built again. */
     INDEX_SURVIVED_AN_INSTALL,
     INDEX_SURVIVED_A_RESTART;
+
+    public boolean needsScopes() {
+        return compareTo(BELOW_SCOPED_CUTOFF) >= 0 && !needsShippedStore();
+    }
 
     public boolean needsShippedStore() {
         return compareTo(PREPARED_INSTALLED) >= 0;

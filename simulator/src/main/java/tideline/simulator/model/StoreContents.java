@@ -12,21 +12,40 @@ import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
+import tideline.record.range.Scope;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.View;
 
 /**
  * A {@code MemoryStore} at one instant. Never changed.
  *
- * @param writes what was really merged in, whatever {@code applied} says
+ * @param writes what was really merged in, whatever {@code applied} says. Only those within the scope have left records.
  */
 public record StoreContents(
-        SortedMap<Key, RecordState> records, ClockMap applied, long highestStamp, WriteSet writes, ClockMap reclaimed)
+        SortedMap<Key, RecordState> records,
+        ClockMap applied,
+        long highestStamp,
+        WriteSet writes,
+        ClockMap reclaimed,
+        Scope scope)
         implements View {
     public static final Comparator<Key> KEY_ORDER =
             Comparator.comparing(Key::collection).thenComparing(Key::id);
-    public static final StoreContents EMPTY =
-            new StoreContents(new TreeMap<>(KEY_ORDER), ClockMap.EMPTY, 0, WriteSet.EMPTY, ClockMap.EMPTY);
+    public static final StoreContents EMPTY = emptyWithin(Scope.ALL);
+
+    /** Of a full replica. */
+    public StoreContents(
+            SortedMap<Key, RecordState> records,
+            ClockMap applied,
+            long highestStamp,
+            WriteSet writes,
+            ClockMap reclaimed) {
+        this(records, applied, highestStamp, writes, reclaimed, Scope.ALL);
+    }
+
+    public static StoreContents emptyWithin(Scope scope) {
+        return new StoreContents(new TreeMap<>(KEY_ORDER), ClockMap.EMPTY, 0, WriteSet.EMPTY, ClockMap.EMPTY, scope);
+    }
 
     public static List<Merged> visible(SortedMap<Key, RecordState> records) {
         return records.entrySet().stream()
@@ -36,7 +55,7 @@ public record StoreContents(
     }
 
     public StoreContents with(SortedMap<Key, RecordState> otherRecords) {
-        return new StoreContents(otherRecords, applied, highestStamp, writes, reclaimed);
+        return new StoreContents(otherRecords, applied, highestStamp, writes, reclaimed, scope);
     }
 
     @Override

@@ -9,6 +9,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tideline.log.LogLimits;
+import tideline.record.range.Scope;
+import tideline.simulator.model.Ledger;
 import tideline.simulator.world.Fleet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -32,6 +34,9 @@ final class RandomRun {
         STAR
     }
 
+    private static final List<String> RANGES =
+            List.of("defects/D0", "defects/D1", "defects/D1..D2", "defects/D0..D4", "defects", "notes");
+
     private final Fleet fleet;
     private final RandomGenerator random;
     private final boolean logsAreRoomy;
@@ -48,8 +53,10 @@ final class RandomRun {
     private final boolean hasNeighbours;
 
     private final @Nullable WiderFault wider;
+    private final boolean hasScopes;
 
-    private RandomRun(Fleet fleet, @Nullable WiderFault wider) {
+    private RandomRun(Fleet fleet, @Nullable WiderFault wider, boolean hasScopes) {
+        this.hasScopes = hasScopes;
         this.wider = wider;
         this.fleet = fleet;
         this.random = fleet.random();
@@ -62,24 +69,29 @@ final class RandomRun {
 
     /** @throws Violation if a check fails */
     static Fleet run(Fleet fleet) {
-        new RandomRun(fleet, null).run(false, false);
+        new RandomRun(fleet, null, false).run(false, false);
         return fleet;
     }
 
     static Fleet runWithRevocations(Fleet fleet) {
-        new RandomRun(fleet, null).run(true, false);
+        new RandomRun(fleet, null, false).run(true, false);
         return fleet;
     }
 
     static Fleet runWithDamage(Fleet fleet) {
-        new RandomRun(fleet, null).run(false, true);
+        new RandomRun(fleet, null, false).run(false, true);
+        return fleet;
+    }
+
+    static Fleet runWithScopes(Fleet fleet, boolean revokes, boolean damages) {
+        new RandomRun(fleet, null, true).run(revokes, damages);
         return fleet;
     }
 
     static Fleet runWithWiderFault(Fleet fleet) {
         WiderFault wider = WiderFault.of(fleet.seed());
         fleet.tell(wider::toString);
-        new RandomRun(fleet, wider).run(wider.base == Simulation.REVOCATIONS, wider.base == Simulation.DAMAGE);
+        new RandomRun(fleet, wider, false).run(wider.base == Simulation.REVOCATIONS, wider.base == Simulation.DAMAGE);
         return fleet;
     }
 
@@ -190,7 +202,7 @@ final class RandomRun {
         for (int i = 0; i < depots.size(); i++) {
             List<String> peers = new ArrayList<>(peersOf(i, depots, topology));
             peers.remove(depots.get(i));
-            chooseNextMachine();
+            chooseNextMachine(!hasScopes);
             Machine depot = fleet.addDepot(depots.get(i), peers.toArray(String[]::new));
             describe(depot);
         }
@@ -202,10 +214,28 @@ final class RandomRun {
                 Collections.shuffle(preferred, random);
                 preferred = preferred.subList(0, 1 + random.nextInt(depots.size()));
             }
-            chooseNextMachine();
+            boolean isScoped = hasScopes && (train == 1 || random.nextInt(3) > 0);
+            chooseNextMachine(!isScoped);
             fleet.neighbours(hasNeighbours ? anyNeighbours(trains, allMeet) : List.of());
-            describe(fleet.addTrain("train-" + train, preferred.toArray(String[]::new)));
+            String[] itsDepots = preferred.toArray(String[]::new);
+            describe(
+                    isScoped
+                            ? fleet.addScopedTrain("train-" + train, anyScope(), itsDepots)
+                            : fleet.addTrain("train-" + train, itsDepots));
         }
+        if (hasScopes && depots.size() == 1) {
+            // Only a full replica can be the second copy of a depot's writes.
+            describe(fleet.addTrain("train-" + (trains + 1), depots.getFirst()));
+        }
+    }
+
+    /** From none of the clients' records to all of them, and with or without those of a reverted machine. */
+    private Scope anyScope() {
+        List<String> ranges = new ArrayList<>(List.of(RANGES.get(random.nextInt(RANGES.size()))));
+        if (random.nextBoolean()) {
+            ranges.add(Ledger.FORKED_COLLECTION);
+        }
+        return Scope.parse(ranges);
     }
 
     private static List<String> peersOf(int depot, List<String> depots, Topology topology) {
@@ -230,11 +260,12 @@ final class RandomRun {
         return neighbours;
     }
 
-    private void chooseNextMachine() {
+    /** @param mayBeOld false for a scoped train and its depots, since no earlier release knows of scopes */
+    private void chooseNextMachine(boolean mayBeOld) {
         fleet.limitLogs(anyLimits());
         fleet.reclaimAfter(reclaims ? oneOf(0, 2_000, 2_000, 10_000, 10_000) : ReplicaSettings.NEVER);
         fleet.catchUp(random.nextInt(5) == 0 ? CatchUpMode.EXACT : CatchUpMode.AUTO);
-        boolean isOld = isMixed && random.nextBoolean();
+        boolean isOld = mayBeOld && isMixed && random.nextBoolean();
         fleet.speak(isOld ? ProtocolVersions.OLDEST : ProtocolVersions.NEWEST);
     }
 
@@ -247,7 +278,7 @@ final class RandomRun {
     }
 
     private void describe(Machine machine) {
-        fleet.tell(() -> machine.settings() + " " + machine.limits());
+        fleet.tell(() -> machine.settings() + " " + machine.limits() + " " + machine.scope());
     }
 
     private int oneOf(int... choices) {

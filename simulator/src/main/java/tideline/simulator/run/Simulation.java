@@ -16,7 +16,11 @@ public enum Simulation {
     REVOCATIONS(200),
     /** The same fleets, in which logs are damaged and stores lost again and again. */
     DAMAGE(200),
-    /** Those three kinds of run, each with a {@link WiderFault} added. */
+    /** The first three kinds of run, in fleets where most trains have a scope. */
+    SCOPES(200),
+    SCOPES_AND_REVOCATIONS(200),
+    SCOPES_AND_DAMAGE(200),
+    /** The first three kinds of run, each with a {@link WiderFault} added. */
     WIDER(200),
     /** The shipped store as well. It needs a process to itself, in which the store's thresholds are shrunken. */
     STORE(1_000);
@@ -50,6 +54,9 @@ public enum Simulation {
             case PROTOCOL -> RandomRun.run(fleet);
             case REVOCATIONS -> RandomRun.runWithRevocations(fleet);
             case DAMAGE -> RandomRun.runWithDamage(fleet);
+            case SCOPES -> RandomRun.runWithScopes(fleet, false, false);
+            case SCOPES_AND_REVOCATIONS -> RandomRun.runWithScopes(fleet, true, false);
+            case SCOPES_AND_DAMAGE -> RandomRun.runWithScopes(fleet, false, true);
             case WIDER -> RandomRun.runWithWiderFault(fleet);
             case STORE -> StoreRun.run(fleet);
         };
@@ -64,6 +71,11 @@ public enum Simulation {
     }
 
     private boolean shouldReach(Milestone milestone) {
+        if (milestone.needsScopes() || this == SCOPES || this == SCOPES_AND_REVOCATIONS || this == SCOPES_AND_DAMAGE) {
+            return this == SCOPES
+                    ? milestone.needsScopes()
+                    : this == SCOPES_AND_DAMAGE && milestone == Milestone.BLIND_WRITE;
+        }
         if (milestone == Milestone.BLIND_WRITE || this == DAMAGE) {
             return milestone == Milestone.BLIND_WRITE && this == DAMAGE;
         }
@@ -77,6 +89,9 @@ public enum Simulation {
             case PROTOCOL -> "bin/tideline simulate";
             case REVOCATIONS -> "bin/tideline simulate --revocations";
             case DAMAGE -> "bin/tideline simulate --damage";
+            case SCOPES -> "bin/tideline simulate --scopes";
+            case SCOPES_AND_REVOCATIONS -> "bin/tideline simulate --scopes --revocations";
+            case SCOPES_AND_DAMAGE -> "bin/tideline simulate --scopes --damage";
             case WIDER -> "bin/tideline simulate --wider";
             case STORE -> "bin/tideline simulate --store";
         };

@@ -19,6 +19,7 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.merge.RecordState;
 import tideline.record.range.RangeSet;
+import tideline.record.range.Scope;
 import tideline.simulator.audit.AuditedStore;
 import tideline.simulator.audit.StoreImage;
 import tideline.simulator.model.Ledger;
@@ -101,6 +102,11 @@ public final class MemoryStore implements AuditedStore {
     }
 
     @Override
+    public Scope scope() {
+        return shown.scope();
+    }
+
+    @Override
     public View view() {
         return shown;
     }
@@ -135,7 +141,7 @@ public final class MemoryStore implements AuditedStore {
 
     @Override
     public void applyLocal(List<Write> writes, List<TickRanges> spans) {
-        show(writes, spans);
+        show(writes, spans, WriteSet.EMPTY, 0);
     }
 
     @Override
@@ -146,9 +152,9 @@ public final class MemoryStore implements AuditedStore {
                 .sum();
         Violation.unless(bytesBeforeLast < batchLimitBytes, "the store was given more than it can hold at once");
         flushIfCrowded();
-        show(
-                blocks.stream().flatMap(block -> block.writes().stream()).toList(),
-                blocks.stream().map(Block::ranges).toList());
+        for (Block block : blocks) {
+            show(block.writes(), List.of(block.ranges()), leftOutOf(block), block.highestStamp());
+        }
     }
 
     @Override
@@ -180,7 +186,8 @@ public final class MemoryStore implements AuditedStore {
                 shown.applied(),
                 shown.highestStamp(),
                 shown.writes(),
-                shown.reclaimed().join(map, lineage));
+                shown.reclaimed().join(map, lineage),
+                shown.scope());
         sweep(key -> (key.hashCode() + removers.size()) % 3 != 0);
         requireSound();
     }
@@ -249,7 +256,8 @@ public final class MemoryStore implements AuditedStore {
     /** Fails unless the records are what the writes shown add up to, by whatever way they came. */
     void requireSound() {
         Violation.unless(
-                ledger.addUpTo(shown.writes(), shown.records()), "the records are not what their writes add up to");
+                ledger.addUpTo(ledger.within(scope(), shown.writes()), shown.records()),
+                "the records are not what their writes add up to");
     }
 
     private void sweep(Predicate<Key> isReached) {
@@ -269,23 +277,38 @@ public final class MemoryStore implements AuditedStore {
         }
     }
 
-    private void show(List<Write> writes, List<TickRanges> spans) {
+    /** The writes that a block covers and has no rows of. */
+    private WriteSet leftOutOf(Block block) {
+        if (!block.isSparse()) {
+            return WriteSet.EMPTY;
+        }
+        WriteSet leftOut = ledger.coveredBy(block.ranges())
+                .minus(WriteSet.of(block.writes().stream().mapToInt(ledger::numberOf)));
+        WriteSet all = shown.writes().plus(ledger.coveredBy(block.ranges()));
+        Violation.unless(!leftOut.overlaps(shown.writes()), "a slice is applied twice");
+        leftOut.numbers().forEach(number -> ledger.requireWithin(ledger.pastOf(number), all, "a cover has a hole"));
+        return leftOut;
+    }
+
+    private void show(List<Write> writes, List<TickRanges> spans, WriteSet leftOut, long leftOutStamp) {
         SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
-        WriteSet merged = shown.writes();
-        long highestStamp = shown.highestStamp();
+        WriteSet merged = shown.writes().plus(leftOut);
+        long highestStamp = Math.max(shown.highestStamp(), leftOutStamp);
         for (Write write : writes) {
             int number = ledger.numberOf(write);
             Violation.unless(!merged.contains(number), "%s is applied twice", write.tag());
             ledger.requireWithin(ledger.pastOf(number), merged, "a write is shown without writes that it followed");
             merged = merged.plus(number);
-            records.merge(write.key(), RecordState.of(write), RecordState::merge);
+            if (scope().contains(write.key())) {
+                records.merge(write.key(), RecordState.of(write), RecordState::merge);
+            }
             highestStamp = Math.max(highestStamp, write.stamp());
         }
         ClockMap applied = shown.applied();
         for (TickRanges span : spans) {
             applied = applied.advance(span);
         }
-        shown = new StoreContents(records, applied, highestStamp, merged, shown.reclaimed());
+        shown = new StoreContents(records, applied, highestStamp, merged, shown.reclaimed(), scope());
     }
 
     void touchDisk() {
@@ -297,12 +320,14 @@ public final class MemoryStore implements AuditedStore {
         ledger.requireWithin(leftOut, shown.writes(), "a snapshot left out writes that are not applied");
         SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
         snapshot.records().forEach((key, state) -> records.merge(key, state, RecordState::merge));
+        records.keySet().removeIf(key -> !scope().contains(key));
         shown = new StoreContents(
                 records,
                 shown.applied().join(snapshot.applied(), lineage),
                 Math.max(shown.highestStamp(), snapshot.highestStamp()),
                 shown.writes().plus(snapshot.writes()),
-                shown.reclaimed().join(snapshot.reclaimed(), lineage));
+                shown.reclaimed().join(snapshot.reclaimed(), lineage),
+                scope());
         flushed = shown;
         requireSound();
     }

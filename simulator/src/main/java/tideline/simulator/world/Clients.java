@@ -80,7 +80,11 @@ public final class Clients {
     /** Sends one batch of random edits, unless the replica is down. */
     public void write(Machine machine, int edits) {
         if (machine.isUp()) {
-            write(machine, Stream.generate(() -> anyEdit(machine)).limit(edits).toList());
+            write(
+                    machine,
+                    Stream.generate(() -> allowedAt(machine, anyEdit(machine)))
+                            .limit(edits)
+                            .toList());
         }
     }
 
@@ -167,6 +171,15 @@ public final class Clients {
 
     private static boolean isUnique(Field field) {
         return field.json() instanceof byte[] json && json[0] == '"';
+    }
+
+    /** The API refuses a {@code keep} edit outside the scope if it would need the record, and the client then asks for {@code latest}. */
+    private static Edit allowedAt(Machine machine, Edit edit) {
+        boolean isRefused = !machine.scope().contains(edit.key())
+                && (edit.op() == Op.DELETE
+                        || edit.fields().stream().anyMatch(field -> field.json() == null)
+                        || machine.state() == ReplicaState.RESTORING);
+        return isRefused ? new Edit(edit.op(), Merge.LATEST, edit.key(), edit.fields(), List.of()) : edit;
     }
 
     private Edit anyEdit(Machine machine) {

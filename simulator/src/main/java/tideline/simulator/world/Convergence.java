@@ -59,14 +59,20 @@ public record Convergence(Fleet fleet) {
             fleet.runFor(Duration.ofMillis(250));
         }
         WriteSet all = fleet.heldAnywhere();
-        SortedMap<Key, RecordState> first =
-                fleet.machines().getFirst().process().store().shown().records();
+        Machine full = fleet.machines().stream()
+                .filter(machine -> !machine.isScoped())
+                .findFirst()
+                .orElseThrow();
+        SortedMap<Key, RecordState> first = full.process().store().shown().records();
         List<Merged> expected = StoreContents.visible(first);
         Violation.unless(fleet.ledger().addUpTo(all, first), "%s is not what the writes add up to", expected);
         for (Machine machine : fleet.machines()) {
             List<Merged> records =
                     StoreContents.visible(machine.process().store().shown().records());
-            Violation.unless(records.equals(expected), "%s holds %s, not %s", machine, records, expected);
+            List<Merged> wanted = expected.stream()
+                    .filter(record -> machine.scope().contains(record.key()))
+                    .toList();
+            Violation.unless(records.equals(wanted), "%s holds %s, not %s", machine, records, wanted);
         }
         fleet.clients().requireNoneRefused(all);
     }

@@ -7,6 +7,7 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
+import tideline.log.Log;
 import tideline.log.SalvagedLog;
 import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
@@ -16,7 +17,8 @@ import tideline.simulator.model.Ledger;
 import tideline.simulator.model.WriteSet;
 
 /**
- * Writes that a disk keeps outside its log and store: a parcel, or what can be read of a log that was set aside. They are read
+ * Writes that a disk can give only to a replica that holds others: a parcel, what can be read of a log that was set aside, or
+ * the whole blocks in a scoped train's log. They are read
  * from a copy of the disk, so the machine may be down, and no fault that lies in wait is set off.
  *
  * @param needs what a log must hold once it has taken these writes
@@ -24,7 +26,9 @@ import tideline.simulator.model.WriteSet;
  */
 record KeptWrites(WriteSet writes, WriteSet needs, boolean isAbandoned) {
     static List<KeptWrites> on(Machine machine, Ledger ledger) {
-        return Stream.concat(parcelsOn(machine, ledger).stream(), salvageOn(machine, ledger))
+        return Stream.of(
+                        parcelsOn(machine, ledger).stream(), salvageOn(machine, ledger), inScopedLogOf(machine, ledger))
+                .flatMap(kept -> kept)
                 .toList();
     }
 
@@ -32,7 +36,7 @@ record KeptWrites(WriteSet writes, WriteSet needs, boolean isAbandoned) {
         return writesOf(parcelsOn(machine, ledger)).minus(machine.held());
     }
 
-    private static List<KeptWrites> parcelsOn(Machine machine, Ledger ledger) {
+    static List<KeptWrites> parcelsOn(Machine machine, Ledger ledger) {
         List<KeptWrites> parcels = new ArrayList<>();
         // A parcel whose fsync failed stays visible until the next power cut, and is no copy to rely on.
         var folder = new Subfolder(machine.disk().durableCopy(), DiskImage.OUTBOX);
@@ -51,6 +55,16 @@ record KeptWrites(WriteSet writes, WriteSet needs, boolean isAbandoned) {
 
     boolean canFollow(WriteSet held) {
         return !isAbandoned && held.plus(writes).containsAll(needs);
+    }
+
+    private static Stream<KeptWrites> inScopedLogOf(Machine machine, Ledger ledger) {
+        if (!machine.isScoped()) {
+            return Stream.empty();
+        }
+        try (Log log = Log.open(machine.disk().copy(), new Lineage(), machine.limits())) {
+            WriteSet needs = ledger.claimedBy(log.servable().oldest());
+            return Stream.of(new KeptWrites(machine.held().minus(needs), needs, false));
+        }
     }
 
     private static Stream<KeptWrites> salvageOn(Machine machine, Ledger ledger) {

@@ -25,7 +25,7 @@ record LossAudit(Fleet fleet, Ledger ledger) {
     /** The writes that some log holds, and those that could join them from any disk without an operator. */
     WriteSet recoverable() {
         List<KeptWrites> kept = keptAnywhere();
-        WriteSet writes = fleet.heldAnywhere();
+        WriteSet writes = fleet.storedAnywhere();
         WriteSet before;
         do {
             before = writes;
@@ -43,7 +43,7 @@ record LossAudit(Fleet fleet, Ledger ledger) {
     void requireAccountedFor(WriteSet writes, String problem) {
         WriteSet stranded = KeptWrites.writesOf(keptAnywhere()).minus(recoverable());
         ledger.requireWithin(
-                writes, ledger.withCopies(fleet.heldAnywhere().plus(stranded)).plus(ledger.destroyed()), problem);
+                writes, ledger.withCopies(fleet.storedAnywhere().plus(stranded)).plus(ledger.destroyed()), problem);
     }
 
     private List<KeptWrites> keptAnywhere() {

@@ -125,6 +125,7 @@ public final class Revert {
     /** Whether a replica shows the record of every write that was saved on either side of the revert, unless it was deleted. */
     public boolean isAllShownBy(Machine reader) {
         return saved.stream()
+                .filter(reader.scope()::contains)
                 .allMatch(key -> deleted.contains(key)
                         == (reader.process().store().shown().get(key) == null));
     }

@@ -21,6 +21,7 @@ import tideline.record.block.Block;
 import tideline.record.large.LargeRecord;
 import tideline.record.origin.WritePreparer;
 import tideline.record.range.RangeSet;
+import tideline.record.range.Scope;
 import tideline.simulator.audit.AuditedStore;
 import tideline.simulator.audit.QueryAudit;
 import tideline.simulator.audit.ReadAudit;
@@ -87,12 +88,16 @@ final class ShippedStore implements AuditedStore {
         String anyTask = TASKS.get(fleet.focus() == StoreRunFocus.JOINS ? 0 : random.nextInt(TASKS.size()));
         background = new VirtualBackground(loop, random, isTrain ? anyTask : "");
         host = new VirtualStoreHost(loop, machine.disk(), random, background, pilesUpBands || random.nextInt(4) == 0);
-        reads = new ReadAudit(fleet.ledger());
+
         // The backlog's budget is also what an install may merge at once, so a small one has shards merged in parts.
         int backlogBytes =
                 pilesUpBands ? (isTrain ? 1_200 : oneOf(2_500, 8_000)) : oneOf(1_200, 8_000, 1 << 20, 1 << 20);
         var budget = new MemtableBudget(backlogBytes / oneOf(1, 2), backlogBytes, oneOf(150, 400, 2_000));
         store = new RocksStore(folder, lineage, budget, host);
+        if (machine.isScoped() && store.applied().isEmpty()) {
+            store.restrictTo(machine.scope());
+        }
+        reads = new ReadAudit(fleet.ledger(), store.scope());
         meddleLater();
     }
 
@@ -168,6 +173,11 @@ final class ShippedStore implements AuditedStore {
     @Override
     public ClockMap flushed() {
         return store.flushed();
+    }
+
+    @Override
+    public Scope scope() {
+        return store.scope();
     }
 
     @Override

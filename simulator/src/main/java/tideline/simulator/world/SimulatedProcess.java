@@ -55,7 +55,7 @@ public final class SimulatedProcess {
         this.atStart = atStart;
         loop = new VirtualLoop(fleet.timeline(), machine, fleet.random());
         store = switch (atStart.store() instanceof StoreImage.Blank ? fleet.newStore() : atStart.store()) {
-            case StoreImage.Blank() -> inMemory(StoreContents.EMPTY);
+            case StoreImage.Blank() -> inMemory(StoreContents.emptyWithin(machine.scope()));
             case StoreImage.InMemory(var flushed) -> inMemory(flushed);
             case StoreImage.InFolder(var folder) -> new ShippedStore(folder, fleet, machine, loop, lineage);
         };

@@ -2,9 +2,6 @@ package tideline.simulator.world;
 
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.clock.Verdict;
 import tideline.record.block.Block;
@@ -18,6 +15,7 @@ import tideline.simulator.model.WriteSet;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.Message;
+import tideline.sync.wire.ParcelMessage;
 import tideline.sync.wire.Upstream;
 
 /**
@@ -30,6 +28,8 @@ final class WireTap {
     private final MilestoneCounts milestones;
     private final boolean isOnTrain;
     private final boolean isToTrain;
+    private final boolean isOnScopedTrain;
+    private final boolean isToScopedTrain;
     private final boolean hasEndWithoutDepot;
     private final String name;
 
@@ -52,6 +52,8 @@ final class WireTap {
         this.milestones = fleet.milestones();
         this.isOnTrain = machine.settings().role() == Role.TRAIN;
         this.isToTrain = peer.settings().role() == Role.TRAIN;
+        this.isOnScopedTrain = machine.isScoped();
+        this.isToScopedTrain = peer.isScoped();
         this.name = machine.settings().name();
 
         this.process = process;
@@ -65,6 +67,9 @@ final class WireTap {
 
     TappedMessage sent(byte[] frame) {
         Message message = peersCodec.decode(frame);
+        if (isOnScopedTrain) {
+            checkFromScopedTrain(message);
+        }
         claims.said(message);
         claims.delays().said(message, fleet.nowMillis());
         switch (message) {
@@ -111,9 +116,11 @@ final class WireTap {
             requesterHolds = tapped.announced();
         }
         if (isToTrain && tapped.message() instanceof Message.Writes writes) {
-            writes.blocks().forEach(block -> process.noteUploaded(writesOf(Block.parse(block))));
+            writes.blocks()
+                    .forEach(block -> process.noteUploaded(
+                            ledger.coveredBy(Block.parse(block).ranges())));
         }
-        claims.heard(tapped, nowMillis);
+        claims.heard(isToScopedTrain ? vouchingForNothing(tapped) : tapped, nowMillis);
         claims.delays().heard(tapped.message(), process.loop().nowMillis());
         if (tapped.message() instanceof Message.CommonHeads) {
             WriteSet own = ledger.writtenBy(name, tapped.announced()).minus(ofRetiredDisks);
@@ -145,16 +152,33 @@ final class WireTap {
                 .reduce(process.shownFirstHand(), WriteSet::minus);
     }
 
-    private WriteSet writesOf(Block block) {
-        TickRanges ranges = block.ranges();
-        return WriteSet.union(IntStream.range(0, ranges.size())
-                .mapToObj(i -> writesOf(ranges, i))
-                .toList());
+    /** Nothing that lacks writes may leave it, and it must not pass its cover off as a copy. */
+    private void checkFromScopedTrain(Message message) {
+        switch (message) {
+            case Message.Writes writes ->
+                Violation.unless(
+                        writes.blocks().stream().map(Block::parse).noneMatch(Block::isSparse),
+                        "a sparse block leaves a train");
+            case Message.Offer _, Message.Chunk _ -> throw new Violation("a scoped train offers a snapshot");
+            case Message.MapAnnouncement map ->
+                Violation.unless(map.newest().isEmpty(), "a scoped train announces its cover");
+            case ParcelMessage.Offer offer ->
+                milestones.countIf(!offer.parcels().isEmpty(), Milestone.PARCEL_FROM_SCOPED_TRAIN);
+            case Message.VerdictReply reply ->
+                milestones.countIf(reply.verdict().kind() == Verdict.Kind.BELOW_CUTOFF, Milestone.BELOW_SCOPED_CUTOFF);
+            default -> {}
+        }
     }
 
-    private WriteSet writesOf(TickRanges ranges, int index) {
-        return WriteSet.of(LongStream.rangeClosed(ranges.firstTick(index), ranges.lastTick(index))
-                .mapToInt(tick -> ledger.numberOf(new Tag(ranges.clock(index), tick))));
+    /** A scoped train restores no depot, whatever it says of itself. */
+    private static TappedMessage vouchingForNothing(TappedMessage tapped) {
+        return tapped.message() instanceof Message.MapAnnouncement map
+                ? new TappedMessage(
+                        new Message.MapAnnouncement(map.newest(), true, map.urgent(), map.needsSnapshot()),
+                        tapped.announced(),
+                        tapped.lacked(),
+                        tapped.share())
+                : tapped;
     }
 
     private void checkVerdict(Verdict verdict) {
@@ -178,7 +202,7 @@ final class WireTap {
     private void checkIsMissing(Block block) {
         TickRanges ranges = block.ranges();
         for (int i = 0; i < ranges.size(); i++) {
-            WriteSet sent = writesOf(ranges, i);
+            WriteSet sent = ledger.coveredBy(ranges, i);
             WriteSet needless = sent.within(shared);
             WriteSet echoed =
                     needless.size() * 100 <= block.writeCount() ? ledger.writtenBy(peerName, needless) : WriteSet.EMPTY;
