@@ -3,6 +3,7 @@ package tideline.sync.catchup;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.custody.Confirmations;
 import tideline.sync.custody.PeerCustody;
+import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.delta.DeltaSender;
 import tideline.sync.delta.LiveBroadcast;
 import tideline.sync.delta.PeerFrontier;
@@ -27,6 +28,7 @@ public final class SenderFactory {
     private final LiveBroadcast broadcast;
     private final SnapshotPool snapshots;
     private final Confirmations confirmations;
+    private final UnsettledWrites unsettled;
 
     public SenderFactory(
             Environment env,
@@ -35,7 +37,8 @@ public final class SenderFactory {
             LogMaintenance logMaintenance,
             LiveBroadcast broadcast,
             SnapshotPool snapshots,
-            Confirmations confirmations) {
+            Confirmations confirmations,
+            UnsettledWrites unsettled) {
         this.env = env;
         this.scheduler = scheduler;
         this.leases = leases;
@@ -43,6 +46,7 @@ public final class SenderFactory {
         this.broadcast = broadcast;
         this.snapshots = snapshots;
         this.confirmations = confirmations;
+        this.unsettled = unsettled;
     }
 
     /** Null if there is nothing that this peer can be sent. */
@@ -56,7 +60,8 @@ public final class SenderFactory {
             PeerCustody custody) {
         var outlet = new StreamSender.Outlet(peer, request.stream(), scheduler, leases, custody);
         return switch (need.plan()) {
-            case DELTA, TAIL -> new DeltaSender(env, outlet, need, frontier, broadcast, confirmations, logMaintenance);
+            case DELTA, TAIL ->
+                new DeltaSender(env, outlet, need, frontier, broadcast, confirmations, unsettled, logMaintenance);
             case SNAPSHOT -> new SnapshotSender(env, outlet, need, request, hints, snapshots, confirmations);
             case DIVERGED -> null;
         };

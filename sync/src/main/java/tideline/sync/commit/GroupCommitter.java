@@ -18,7 +18,9 @@ import tideline.store.api.View;
 import tideline.sync.commit.HeavyRequests.Drafted;
 import tideline.sync.custody.Confirmations;
 import tideline.sync.custody.LostWrites;
+import tideline.sync.custody.OutboxRoom;
 import tideline.sync.custody.OutboxWriter;
+import tideline.sync.custody.ParkedParcels;
 import tideline.sync.fork.ForkCopies;
 import tideline.sync.fork.Forks;
 import tideline.sync.host.DiskRoom;
@@ -66,6 +68,9 @@ public final class GroupCommitter {
     private final Applier applier;
     private final Share share;
     private final Confirmations confirmations;
+    private final ParkedParcels parked;
+    private final OutboxRoom room;
+    private final Forks forks;
     private final HeavyRequests heavy;
     private final OutboxWriter outbox;
     private final LostWrites lost;
@@ -91,7 +96,14 @@ public final class GroupCommitter {
     private long retryDeliveriesMillis = Long.MIN_VALUE;
 
     public GroupCommitter(
-            Environment env, OutboxWriter outbox, Applier applier, Confirmations confirmations, LostWrites lost) {
+            Environment env,
+            OutboxWriter outbox,
+            Applier applier,
+            Confirmations confirmations,
+            ParkedParcels parked,
+            OutboxRoom room,
+            Forks forks,
+            LostWrites lost) {
         this.outbox = outbox;
         this.lost = lost;
         this.env = env;
@@ -99,9 +111,12 @@ public final class GroupCommitter {
         this.heavy = new HeavyRequests(env);
         this.applier = applier;
         share = new Share(env);
-        this.shareWait = new ShareWait(env, confirmations.room(), deliveries, this::commitNext);
+        this.shareWait = new ShareWait(env, room, deliveries, this::commitNext);
         this.gatherUntilMillis = env.nowMillis();
         this.confirmations = confirmations;
+        this.parked = parked;
+        this.room = room;
+        this.forks = forks;
         confirmations.watchCommits(() -> committing);
     }
 
@@ -189,7 +204,7 @@ public final class GroupCommitter {
             return;
         }
         confirmations.reviewMapsHeardInCommit();
-        if (confirmations.forks().open() instanceof Forks.Fork fork) {
+        if (forks.open() instanceof Forks.Fork fork) {
             reissue(fork);
             return;
         }
@@ -315,7 +330,7 @@ public final class GroupCommitter {
 
     private void reissue(Forks.Fork fork) {
         committing = true;
-        long reissuedTick = confirmations.forks().reissuedTick(fork.differing().clock());
+        long reissuedTick = forks.reissuedTick(fork.differing().clock());
         // A depot reopens reissued ticks only to give its own set. Otherwise a forged snapshot claims earlier ticks
         // too.
         boolean reachesFurtherBack = !fork.mayCostStore() && fork.differing().afterTick() < reissuedTick;
@@ -340,7 +355,7 @@ public final class GroupCommitter {
                 copy(fork, reissue);
             } else {
                 committing = false;
-                confirmations.forks().noteReissued(fork, reissue.leavesTrace());
+                forks.noteReissued(fork, reissue.leavesTrace());
                 confirmations.reviewWithheld();
             }
             env.changed();
@@ -397,7 +412,7 @@ public final class GroupCommitter {
     private Attempt tryToWriteBlind(List<ClientRequest> group, LogWriter.Moment now) {
         try {
             List<WriteOutcome> answers = logWriter.commitBlind(group, now);
-            confirmations.parked().review();
+            parked.review();
             return new Committed(new LogWriter.Commit(List.of(), List.of(), answers, List.of()));
         } catch (DiskFullException _) {
             return new NoRoom(env.storage().disk().usableBytes());
@@ -469,7 +484,7 @@ public final class GroupCommitter {
         Attempt attempt;
         do {
             attempt = tryCommit(group, slice, now);
-        } while (attempt instanceof NoRoom && mayBorrow && confirmations.room().borrow());
+        } while (attempt instanceof NoRoom && mayBorrow && room.borrow());
         return attempt;
     }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,6 @@ import tideline.record.block.Block;
 import tideline.sync.fork.Forks;
 import tideline.sync.fork.TickSpan;
 import tideline.sync.host.Environment;
-import tideline.sync.metadata.SavedForks;
 import tideline.sync.model.ReplicaStatus;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Peer;
@@ -38,6 +36,7 @@ public final class Confirmations {
     private final Map<String, ClockMap> byPeer = new LinkedHashMap<>();
 
     private final Forks forks;
+    private final UnverifiedClaims claims;
     private final RelayedConfirmation relayed = new RelayedConfirmation();
 
     /** Own writes that may have left this replica. After a start, that is all of them. */
@@ -48,7 +47,6 @@ public final class Confirmations {
 
     private final UnsettledWrites unsettled;
     private final ParkedParcels parked;
-    private final OutboxRoom room;
     private final LostWrites lost;
 
     /** With any that damage has taken from the log. */
@@ -57,12 +55,6 @@ public final class Confirmations {
     /** What each linked depot keeps of the unsettled writes. One that links again is asked afresh, since it may be empty. */
     private final Map<Peer, TickSet> keptByDepot = new LinkedHashMap<>();
 
-    /** Writes whose tags a peer holds, and which it has yet to show to be the same. */
-    private final Map<Peer, ClockMap> unchecked = new LinkedHashMap<>();
-
-    /** The maps of peers that may hold tags of the commit in progress. Its writes can be compared only once it is over. */
-    private final Map<Peer, CausalContext> heardInCommit = new LinkedHashMap<>();
-
     private BooleanSupplier isCommitting = () -> false;
 
     /**
@@ -70,11 +62,6 @@ public final class Confirmations {
      * may hold writes from before a revert. Beyond the bound the earliest is forgotten, and is asked again.
      */
     private final SequencedMap<String, ClockMap> sameAtNeighbour = new LinkedHashMap<>();
-
-    private final UnknownOwnClocks unknownClocks;
-
-    /** From those peers, and from all while a fork is open. Counting these would let the log drop what peers only seem to hold. */
-    private final Map<Peer, ClockMap> withheld = new LinkedHashMap<>();
 
     /** Of reissued writes. Until a peer has this, it may hold only the tags of the originals. */
     private @Nullable Tag lastCopy;
@@ -93,19 +80,22 @@ public final class Confirmations {
 
     public Confirmations(
             Environment env,
-            OutboxWriter outbox,
+            UnsettledWrites unsettled,
+            ParkedParcels parked,
+            Forks forks,
+            UnverifiedClaims claims,
             LostWrites lost,
             ClockMap confirmed,
             String confirmer,
-            ClockMap doubted,
-            SavedForks savedForks) {
+            ClockMap doubted) {
         this.env = env;
         this.lost = lost;
         mayHaveUncounted = !lost.areAllBack();
         confirmedAtStart = confirmed;
-        unsettled = new UnsettledWrites(env, outbox::mayBeBehind);
-        parked = new ParkedParcels(env);
-        room = new OutboxRoom(env, unsettled, parked);
+        this.unsettled = unsettled;
+        this.parked = parked;
+        this.forks = forks;
+        this.claims = claims;
         this.written = ownPartOf(env.newest());
         this.confirmed = confirmed.meet(env.causalContext(written));
         this.unattributed = ClockMap.EMPTY;
@@ -113,25 +103,11 @@ public final class Confirmations {
         attribute(confirmer, this.confirmed);
         sent = written;
         delivered = this.confirmed;
-        forks = new Forks(env, confirmed, savedForks);
-        unknownClocks = new UnknownOwnClocks(env.lineage());
-    }
-
-    public UnsettledWrites unsettled() {
-        return unsettled;
-    }
-
-    public OutboxRoom room() {
-        return room;
-    }
-
-    public ParkedParcels parked() {
-        return parked;
     }
 
     /** Two depots have logged these writes. During a check, they may only have logged others under the same tags. */
     public void settle(CausalContext known) {
-        if (!areInDoubt()) {
+        if (!claims.areInDoubt()) {
             unsettled.settle(known);
         }
     }
@@ -174,7 +150,7 @@ public final class Confirmations {
         }
         confirm(peer, ClockMap.of(inOrder));
         // A depot may have settled the writes in a hole alone, whereas a train's are on some depot.
-        if (!onPeer.isEmpty() && !env.isDepot() && !areInDoubt()) {
+        if (!onPeer.isEmpty() && !env.isDepot() && !claims.areInDoubt()) {
             onNeighbours = join(onNeighbours, ClockMap.of(onPeer));
         }
     }
@@ -199,10 +175,6 @@ public final class Confirmations {
                 unsettled.all().writeCount(),
                 parked.writes().writeCount(),
                 env.outbox().sizeBytes());
-    }
-
-    public Forks forks() {
-        return forks;
     }
 
     /** These own writes are on their way to a peer. */
@@ -297,13 +269,7 @@ public final class Confirmations {
 
     /** The peer holds these writes of this replica's. */
     public void confirm(Peer peer, ClockMap own) {
-        if (own.isEmpty()) {
-            return;
-        }
-
-        if (mayHoldOnlyTags(peer) || forks.open() != null) {
-            withheld.merge(peer, own, this::join);
-        } else {
+        if (!own.isEmpty() && !claims.withhold(peer, own)) {
             count(peer, own);
         }
     }
@@ -312,11 +278,11 @@ public final class Confirmations {
     public void confirm(Peer peer, CausalContext held) {
         env.runningClock().notePeerHolds(held);
         if (mayClaimCommit(held) && claimsBeyond(sent, held)) {
-            heardInCommit.put(peer, held.copy());
+            claims.noteHeardInCommit(peer, held);
         }
         ClockMap own = written.meet(held);
         if (!covers(sent, own)) {
-            unchecked.merge(peer, own, this::join);
+            claims.addUnchecked(peer, own);
         }
         confirm(peer, own);
     }
@@ -324,11 +290,11 @@ public final class Confirmations {
     /** For a new link. The machine may have been reverted since the last, and the peer hold other writes under its tags. */
     public void checkFirst(Peer peer, CausalContext held) {
         if (mayClaimCommit(held)) {
-            heardInCommit.put(peer, held.copy());
+            claims.noteHeardInCommit(peer, held);
         }
         ClockMap own = written.meet(held);
         if (!needsNoCheck(peer).covers(own)) {
-            unchecked.put(peer, own);
+            claims.setUnchecked(peer, own);
         }
     }
 
@@ -347,12 +313,11 @@ public final class Confirmations {
 
     /** Between commits, when every logged write counts as written. */
     public void reviewMapsHeardInCommit() {
-        heardInCommit.forEach((peer, held) -> {
+        boolean hadAny = claims.drainHeardInCommit((peer, held) -> {
             checkFirst(peer, held);
             confirm(peer, held);
         });
-        if (!heardInCommit.isEmpty()) {
-            heardInCommit.clear();
+        if (hadAny) {
             reviewWithheld();
             env.changed();
         }
@@ -361,42 +326,22 @@ public final class Confirmations {
     /** As {@link #checkFirst}, for a depot that says which heads of this replica's name it holds. They may hide more such tags. */
     public void checkOnceExplained(Peer peer, ClockMap ownHeads) {
         if (peer.role() == Role.DEPOT && !needsNoCheck(peer).covers(written)) {
-            unknownClocks.note(peer, ownHeads);
+            claims.unknownClocks().note(peer, ownHeads);
         }
-    }
-
-    /** Whether the lineage has just learnt what those heads stand for. */
-    public boolean canExplainMapOf(Peer peer) {
-        return unknownClocks.areLearnt(peer);
     }
 
     /** The peer's map stands for all this, and hides no more of this replica's writes. */
     public void noteExplained(Peer peer, CausalContext held) {
-        if (unknownClocks.forget(peer)) {
+        if (claims.unknownClocks().forget(peer)) {
             checkFirst(peer, held);
             reviewWithheld();
             env.changed();
         }
     }
 
-    /** If so, the peer is offered no parcels, since its ack would confirm tags and not writes. */
-    public boolean mayHoldOnlyTags(Peer peer) {
-        return isChecking(peer) || unknownClocks.areHeldBy(peer);
-    }
-
-    /** Whether the peer holds tags whose writes have yet to be compared. Streams could then remove what must be copied. */
-    public boolean isChecking(Peer peer) {
-        return hasUnchecked(peer) || heardInCommit.containsKey(peer);
-    }
-
-    /** Whether some of those can be compared now. */
-    public boolean hasUnchecked(Peer peer) {
-        return unchecked.containsKey(peer);
-    }
-
-    /** Those tags, parents before children. */
+    /** The tags that the peer has yet to show to be of the same writes, parents before children. */
     public List<TickSpan> uncheckedAt(Peer peer) {
-        return TickSpan.between(needsNoCheck(peer), unchecked.getOrDefault(peer, ClockMap.EMPTY), env);
+        return TickSpan.between(needsNoCheck(peer), claims.uncheckedAt(peer), env);
     }
 
     /** The peer has shown that it holds the very same writes up to this one. The next link need not ask again. */
@@ -415,34 +360,15 @@ public final class Confirmations {
 
     /** They are all the same at the peer, or are taken to be, or have been reissued. */
     public void noteChecked(Peer peer) {
-        noteSent(Objects.requireNonNull(unchecked.remove(peer)));
+        noteSent(claims.removeUnchecked(peer));
         reviewWithheld();
         env.changed();
-    }
-
-    /** Its link has ended, and its word with it. */
-    public void forgetUnchecked(Peer peer) {
-        if (mayHoldOnlyTags(peer)) {
-            withheld.remove(peer);
-        }
-        unchecked.remove(peer);
-        heardInCommit.remove(peer);
-        unknownClocks.forget(peer);
-    }
-
-    /** Whether a peer may say that it holds this replica's writes, and hold only their tags. */
-    public boolean areInDoubt() {
-        return isComparing() || !unknownClocks.isEmpty();
-    }
-
-    private boolean isComparing() {
-        return !unchecked.isEmpty() || !heardInCommit.isEmpty() || forks.open() != null;
     }
 
     /** A snapshot takes the place of the writes whose tags it has, so any of those must be compared first. */
     public boolean allowInstalling(ClockMap map) {
         env.runningClock().notePeerHolds(env.causalContext(map));
-        return !isComparing() || covers(confirmed, written.meet(env.causalContext(map)));
+        return !claims.isComparing() || covers(confirmed, written.meet(env.causalContext(map)));
     }
 
     /** Whether a depot has every own write that this map claims, by the word of anybody but the holders of these certificates. */
@@ -461,19 +387,12 @@ public final class Confirmations {
 
     /** Counts what was withheld, and need no longer be. */
     public void reviewWithheld() {
-        if (forks.open() == null) {
-            withheld.forEach((peer, own) -> {
-                if (!mayHoldOnlyTags(peer)) {
-                    count(peer, own);
-                }
-            });
-            withheld.keySet().removeIf(peer -> !mayHoldOnlyTags(peer));
-        }
+        claims.release(this::count);
     }
 
     /** A depot that has just linked holds only this. It may be the one that confirmed the rest, and have lost its disk since. */
     public void keepOnly(CausalContext held) {
-        withheld.replaceAll((_, own) -> own.meet(held));
+        claims.limitWithheld(_ -> true, held);
         if (!held.covers(confirmed)) {
             doubted = env.settings().hasNeighbours() ? doubted.join(confirmed, env.lineage()) : doubted;
             reopen(confirmed.meet(held));
@@ -484,7 +403,7 @@ public final class Confirmations {
 
     /** Likewise for a train. Most trains come back lacking something, so only what this one may have confirmed is in doubt. */
     public void keepOnly(String train, CausalContext held) {
-        withheld.replaceAll((peer, own) -> peer.name().equals(train) ? own.meet(held) : own);
+        claims.limitWithheld(peer -> peer.name().equals(train), held);
         ClockMap before = byPeer.getOrDefault(train, ClockMap.EMPTY);
         if (!held.covers(before) || !held.covers(unattributed)) {
             byPeer.remove(train);
@@ -520,7 +439,7 @@ public final class Confirmations {
      */
     public boolean isSafe(ClockMap writes) {
         return env.settings().hasNeighbours()
-                ? (areInDoubt() ? hasNoUnsent(writes) : covers(sent, ownPartOf(writes)))
+                ? (claims.areInDoubt() ? hasNoUnsent(writes) : covers(sent, ownPartOf(writes)))
                         && env.causalContext(heldByDepots).covers(writes)
                 : hasNoUnsent(writes);
     }

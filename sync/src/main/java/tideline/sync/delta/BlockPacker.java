@@ -13,6 +13,7 @@ import tideline.log.LogRead;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.custody.Confirmations;
+import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.wire.ParcelMessage.Unsettled;
 
 /**
@@ -61,7 +62,12 @@ public record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, bool
      *
      * @param mostBytes a first block that is far larger than this goes in parts of about this size
      */
-    Batch pack(LogRead read, CausalContext held, Confirmations confirmations, int mostBytes) {
+    Batch pack(
+            LogRead read,
+            CausalContext held,
+            Confirmations confirmations,
+            UnsettledWrites unsettledWrites,
+            int mostBytes) {
         if (!(read instanceof LogRead.Found(var stored, long next))) {
             return new Batch(read, ClockMap.EMPTY, Unsettled.NONE, false, false, 0);
         }
@@ -75,7 +81,7 @@ public record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, bool
         return new Batch(
                 new LogRead.Found(blocks, next),
                 confirmations.ownPartOf(blocks),
-                confirmations.unsettled().among(blocks),
+                unsettledWrites.among(blocks),
                 ReadSize.areTiny(stored),
                 !part.isEmpty() || taken.size() < needed.size(),
                 Blocks.writeCount(taken.stream()

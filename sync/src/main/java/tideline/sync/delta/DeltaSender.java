@@ -14,6 +14,7 @@ import tideline.log.LogRead;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.custody.Confirmations;
+import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
@@ -59,6 +60,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     private final LiveBroadcast broadcast;
     private final Confirmations confirmations;
+    private final UnsettledWrites unsettledWrites;
     private final LogMaintenance logMaintenance;
     private final PeerFrontier frontier;
     private final PeerWrites peerWrites;
@@ -113,15 +115,17 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
             PeerFrontier frontier,
             LiveBroadcast broadcast,
             Confirmations confirmations,
+            UnsettledWrites unsettledWrites,
             LogMaintenance logMaintenance) {
         super(env, outlet);
         this.broadcast = broadcast;
         this.confirmations = confirmations;
+        this.unsettledWrites = unsettledWrites;
         this.logMaintenance = logMaintenance;
         this.frontier = frontier;
         peerWrites = new PeerWrites(need.held());
         isLoggedByPeer = need.plan() == TransferPlan.DELTA;
-        followsBroadcast = env.isDepot() && peer.role() == Role.TRAIN;
+        followsBroadcast = peer.kind().followsBroadcast();
         readSize = new ReadSize(env.tuning().readBytes());
         verdictEnd = need.logEnd();
         announcedEnd = verdictEnd;
@@ -337,7 +341,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         env.loop()
                 .offload(
                         backlog ? Lane.BULK : Lane.LIVE,
-                        () -> packer.pack(stretch.get(), held, confirmations, partBytes),
+                        () -> packer.pack(stretch.get(), held, confirmations, unsettledWrites, partBytes),
                         batch -> {
                             env.counters().writesRepacked += batch.repackedWrites();
                             if (endReading()) {
@@ -376,7 +380,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
                 if (!blocks.isEmpty()) {
                     Unsettled unsettled = batch.unsettled();
                     if (followsBroadcast && !unsettled.isNone()) {
-                        unsettled = confirmations.unsettled().among(blocks);
+                        unsettled = unsettledWrites.among(blocks);
                     }
                     send(blocks, batch.ownWrites(), unsettled);
                     readSize.noteSent(batch.wasTiny(), !peer.isWritable());
@@ -438,8 +442,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         long writes = Blocks.writeCount(blocks);
         List<byte[]> bytes = blocks.stream().map(Block::bytes).toList();
         boolean backlog = env.log().extent().end() - position > env.tuning().liveWrites();
-        boolean isBetweenDepots = env.isDepot() && peer.role() == Role.DEPOT;
-        ClockMap settledByIt = !(isBetweenDepots && isLoggedByPeer)
+        ClockMap settledByIt = !(peer.kind().settlesWrites() && isLoggedByPeer)
                 ? ClockMap.EMPTY
                 : unsettled.isAll() ? lastTagsOf(blocks) : unsettled.writes().lastTags();
         if (isLoggedByPeer) {

@@ -50,6 +50,7 @@ public final class LiveBroadcast {
 
     private final Environment env;
     private final Confirmations confirmations;
+    private final UnsettledWrites unsettledWrites;
     private final List<Follower> followers = new ArrayList<>();
 
     /** By the position at which each starts. There are gaps where nobody followed, or a snapshot was installed. */
@@ -65,8 +66,9 @@ public final class LiveBroadcast {
 
     private long settlingSinceMillis;
 
-    public LiveBroadcast(Environment env, Confirmations confirmations) {
+    public LiveBroadcast(Environment env, Confirmations confirmations, UnsettledWrites unsettledWrites) {
         this.confirmations = confirmations;
+        this.unsettledWrites = unsettledWrites;
         this.env = env;
     }
 
@@ -170,11 +172,10 @@ public final class LiveBroadcast {
             settlingSinceMillis = env.nowMillis();
         }
         LogExtent log = settling;
-        UnsettledWrites unsettled = confirmations.unsettled();
         boolean waits = !followers.isEmpty()
-                && !unsettled.isSettlingLate()
+                && !unsettledWrites.isSettlingLate()
                 && env.nowMillis() - settlingSinceMillis < UnsettledWrites.OVERDUE_MILLIS
-                && !unsettled.areAllSettled(log.newest());
+                && !unsettledWrites.areAllSettled(log.newest());
         settling = waits ? log : null;
         return waits ? null : log;
     }
@@ -221,10 +222,6 @@ public final class LiveBroadcast {
         return new Joined(
                 next,
                 new BroadcastBatch(
-                        blocks,
-                        next,
-                        newest,
-                        confirmations.ownPartOf(blocks),
-                        confirmations.unsettled().among(blocks)));
+                        blocks, next, newest, confirmations.ownPartOf(blocks), unsettledWrites.among(blocks)));
     }
 }

@@ -14,6 +14,8 @@ import tideline.clock.Tag;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.custody.Confirmations;
+import tideline.sync.custody.UnsettledWrites;
+import tideline.sync.custody.UnverifiedClaims;
 import tideline.sync.fork.Forks;
 import tideline.sync.fork.ParallelDeliveries;
 import tideline.sync.fork.RecordProbe;
@@ -21,7 +23,9 @@ import tideline.sync.fork.TickSpan;
 import tideline.sync.forkcheck.PageDigests.Page;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
-import tideline.sync.model.Role;
+import tideline.sync.link.LinkFeature;
+import tideline.sync.link.MessageRoutes;
+import tideline.sync.link.Session;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Message.ProbeWrites;
@@ -47,7 +51,7 @@ import tideline.sync.wire.Peer;
  * Asked   -> Working   the answer has come, and is being verified; or the peer cannot tell by its log
  * Working -> Ready     some are the same, or a fork, or nobody can tell</pre>
  */
-public final class ForkCheck {
+public final class ForkCheck implements LinkFeature {
     /** A thief need never answer. */
     private static final long PATIENCE_MILLIS = 60_000;
 
@@ -76,8 +80,11 @@ public final class ForkCheck {
     private record Closed() implements Phase {}
 
     private final Environment env;
+    private final Session session;
     private final Peer peer;
     private final Confirmations confirmations;
+    private final UnsettledWrites unsettled;
+    private final UnverifiedClaims claims;
     private final Forks forks;
     private Phase phase = new Ready();
 
@@ -98,33 +105,46 @@ public final class ForkCheck {
 
     private long askedMillis;
 
-    public ForkCheck(Environment env, Peer peer, Confirmations confirmations) {
+    public ForkCheck(
+            Environment env,
+            Session session,
+            Confirmations confirmations,
+            UnsettledWrites unsettled,
+            Forks forks,
+            UnverifiedClaims claims) {
         this.env = env;
-        this.peer = peer;
+        this.session = session;
+        peer = session.link();
         this.confirmations = confirmations;
-        forks = confirmations.forks();
+        this.unsettled = unsettled;
+        this.forks = forks;
+        this.claims = claims;
     }
 
-    /** For a new link, before the peer's map settles anything. */
-    public void start(CausalContext heldByPeer) {
-        confirmations.checkFirst(peer, heldByPeer);
+    @Override
+    public void register(MessageRoutes routes) {
+        routes.add(WritesCompared.class, this::on);
+    }
+
+    /** Its messages are not held back for room. */
+    @Override
+    public void onWritable() {}
+
+    @Override
+    public void start(CausalContext held) {
+        confirmations.checkFirst(peer, held);
         if (isBetweenDepots()) {
             forks.parallel()
-                    .add(
-                            peer.name(),
-                            confirmations
-                                    .unsettled()
-                                    .overdue()
-                                    .within(env.logged())
-                                    .within(heldByPeer));
+                    .add(peer.name(), unsettled.overdue().within(env.logged()).within(held));
         }
     }
 
-    public void pump(Supplier<CausalContext> heldByPeer) {
+    @Override
+    public void pump() {
         if ((phase instanceof Asked || phase instanceof Verifying || phase instanceof AskedPages)
                 && env.nowMillis() - askedMillis >= PATIENCE_MILLIS) {
             peer.drop("it does not say which writes it holds");
-        } else if (phase instanceof Ready && confirmations.hasUnchecked(peer) && forks.open() == null) {
+        } else if (phase instanceof Ready && claims.hasUnchecked(peer) && forks.open() == null) {
             confirmations.uncheckedAt(peer).stream()
                     .map(this::uncomparedPartOf)
                     .filter(span -> !span.isEmpty())
@@ -132,7 +152,7 @@ public final class ForkCheck {
                     .ifPresentOrElse(this::compareInTurn, this::noteChecked);
         } else if (phase instanceof Ready && forks.open() == null && forks.hasUnverified() && isPeerTrusted()) {
             forks.unverified().stream()
-                    .filter(span -> heldByPeer.get().covers(span.clock(), span.lastTick()))
+                    .filter(span -> session.heldByPeer().covers(span.clock(), span.lastTick()))
                     .findFirst()
                     .ifPresent(this::verify);
         } else if (phase instanceof Ready
@@ -143,7 +163,7 @@ public final class ForkCheck {
         }
     }
 
-    public void on(WritesCompared answer) {
+    private void on(WritesCompared answer) {
         if (phase instanceof AskedPages(var question)
                 && answer.same() <= question.pages().size()) {
             take(question, answer.same());
@@ -172,9 +192,10 @@ public final class ForkCheck {
         });
     }
 
+    @Override
     public void close() {
         phase = new Closed();
-        confirmations.forgetUnchecked(peer);
+        claims.forgetUnchecked(peer);
         forks.turns().end(peer);
         if (others != null) {
             endTurn(others.afterTick());
@@ -193,7 +214,7 @@ public final class ForkCheck {
     }
 
     private boolean isBetweenDepots() {
-        return env.isDepot() && peer.role() == Role.DEPOT && isPeerTrusted();
+        return peer.kind().isBetweenDepots() && isPeerTrusted();
     }
 
     private void compareOthers(TickSpan span) {
@@ -367,7 +388,7 @@ public final class ForkCheck {
     private boolean isNewStoreEnough(TickSpan forked) {
         if (!isPeerTrusted()) {
             return env.isDepot()
-                    ? !confirmations.unsettled().isOnlyDepot()
+                    ? !unsettled.isOnlyDepot()
                     : !env.settings().peers().isEmpty();
         }
         // After a restart every tick counts as sent. A neighbour that differs is less harm than a delete undone
@@ -380,7 +401,7 @@ public final class ForkCheck {
 
     /** A caller may be a thief, unless its certificate proves it a depot. Without TLS, anybody is believed to be what it says. */
     private boolean isPeerTrusted() {
-        return !peer.isCaller() || (env.isDepot() && peer.role() == Role.DEPOT);
+        return !peer.isCaller() || peer.kind().isBetweenDepots();
     }
 
     /**

@@ -25,6 +25,8 @@ import tideline.sync.fork.TickIndexer;
 import tideline.sync.fork.TickSpan;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
+import tideline.sync.link.LinkFeature;
+import tideline.sync.link.MessageRoutes;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Message.CompareWrites;
 import tideline.sync.wire.Message.ProbeWrites;
@@ -32,7 +34,7 @@ import tideline.sync.wire.Message.WritesCompared;
 import tideline.sync.wire.Peer;
 
 /** Answers a peer's {@link ForkCheck}, one question at a time. */
-public final class ForkWitness {
+public final class ForkWitness implements LinkFeature {
     private static final int MOST_BYTES = 2 << 20;
 
     private static final long RETRY_MILLIS = 100;
@@ -61,7 +63,13 @@ public final class ForkWitness {
                 .toList();
     }
 
-    public void on(CompareWrites question) {
+    @Override
+    public void register(MessageRoutes routes) {
+        routes.add(CompareWrites.class, this::on);
+        routes.add(ProbeWrites.class, this::on);
+    }
+
+    private void on(CompareWrites question) {
         MalformedException.unless(!question.hashes().isEmpty(), "a comparison of nothing");
         takeTurn();
         if (peer.name().equals(env.lineage().writerOf(~question.clock()))) {
@@ -71,7 +79,7 @@ public final class ForkWitness {
         }
     }
 
-    public void on(ProbeWrites question) {
+    private void on(ProbeWrites question) {
         Block block = Block.parseFromPeer(question.block());
         MalformedException.unless(
                 block.writeCount() <= CompareWrites.MOST_HASHES
@@ -94,6 +102,7 @@ public final class ForkWitness {
         });
     }
 
+    @Override
     public void close() {
         isClosed = true;
     }

@@ -6,12 +6,12 @@ import tideline.base.bytes.MalformedException;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Link;
 import tideline.sync.link.LinkFeature;
+import tideline.sync.link.MessageRoutes;
 import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.Role;
 import tideline.sync.wire.HealthMessage;
 import tideline.sync.wire.HealthMessage.HealthChanges;
 import tideline.sync.wire.HealthMessage.OwnHealth;
-import tideline.sync.wire.Message;
 
 /** On one link: a train tells its depot of its own health, and a depot tells a peer depot of everybody's. */
 public final class HealthExchange implements LinkFeature {
@@ -39,10 +39,11 @@ public final class HealthExchange implements LinkFeature {
     }
 
     @Override
-    public boolean on(Message.Tagged message) {
-        if (!(message instanceof HealthMessage news)) {
-            return false;
-        }
+    public void register(MessageRoutes routes) {
+        routes.add(HealthMessage.class, this::on);
+    }
+
+    private void on(HealthMessage news) {
         MalformedException.unless(env.isDepot(), "only depots are told of health");
         switch (news) {
             case OwnHealth(var health) -> table.noteFirstHand(link.name(), health);
@@ -51,7 +52,6 @@ public final class HealthExchange implements LinkFeature {
                 entries.forEach(table::noteRelayed);
             }
         }
-        return true;
     }
 
     @Override

@@ -10,6 +10,7 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.link.Link;
 import tideline.sync.link.LinkFeature;
+import tideline.sync.link.MessageRoutes;
 import tideline.sync.model.Role;
 import tideline.sync.wire.IdempotencyRecordMessage;
 import tideline.sync.wire.IdempotencyRecordMessage.IdempotencyRecordsKept;
@@ -18,7 +19,6 @@ import tideline.sync.wire.IdempotencyRecordMessage.IdempotencyRecordsWanted;
 import tideline.sync.wire.IdempotencyRecordMessage.KeepIdempotencyRecords;
 import tideline.sync.wire.IdempotencyRecordMessage.LastIdempotencyRecord;
 import tideline.sync.wire.IdempotencyRecordMessage.LastIdempotencyRecordWanted;
-import tideline.sync.wire.Message;
 import tideline.sync.wire.StateMessage.Standing;
 
 /** On one link: each end may keep the other's idempotency records, and gives them back when asked. */
@@ -72,13 +72,12 @@ final class IdempotencyRecordExchange implements LinkFeature, IdempotencyRecordS
     }
 
     @Override
-    public boolean on(Message.Tagged message) {
-        if (message instanceof Standing standing) {
-            take(standing);
-        }
-        if (!(message instanceof IdempotencyRecordMessage news)) {
-            return false;
-        }
+    public void register(MessageRoutes routes) {
+        routes.add(Standing.class, this::take);
+        routes.add(IdempotencyRecordMessage.class, this::on);
+    }
+
+    private void on(IdempotencyRecordMessage news) {
         switch (news) {
             case KeepIdempotencyRecords(var idempotencyRecords) -> keep(idempotencyRecords);
             case IdempotencyRecordsKept(int count) -> upload.confirm(count);
@@ -89,7 +88,6 @@ final class IdempotencyRecordExchange implements LinkFeature, IdempotencyRecordS
             case IdempotencyRecordsReturned part -> relay(part);
         }
         pump();
-        return true;
     }
 
     @Override

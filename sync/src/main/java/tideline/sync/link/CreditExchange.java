@@ -3,7 +3,6 @@ package tideline.sync.link;
 import tideline.sync.host.Environment;
 import tideline.sync.stream.UnloggedBytes;
 import tideline.sync.wire.CreditMessage.Credit;
-import tideline.sync.wire.Message;
 
 /** Tells a train its share of a depot's memory for uploads, so that hundreds can upload at once and none is dropped. */
 public final class CreditExchange implements LinkFeature {
@@ -15,15 +14,12 @@ public final class CreditExchange implements LinkFeature {
     public CreditExchange(Environment env, Session session, UnloggedBytes unlogged) {
         this.session = session;
         this.unlogged = unlogged;
-        givesCredit = env.isDepot() && !session.isDepot();
+        givesCredit = session.kind().servesTrain();
     }
 
     @Override
-    public boolean on(Message.Tagged message) {
-        if (message instanceof Credit(long bytes)) {
-            session.outbound().limitUnconfirmedBytes(bytes);
-        }
-        return message instanceof Credit;
+    public void register(MessageRoutes routes) {
+        routes.add(Credit.class, credit -> session.outbound().limitUnconfirmedBytes(credit.bytes()));
     }
 
     @Override

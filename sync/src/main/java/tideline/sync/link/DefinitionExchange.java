@@ -2,10 +2,10 @@ package tideline.sync.link;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import tideline.clock.ClockMap;
 import tideline.sync.catchup.Outbound;
 import tideline.sync.host.Environment;
-import tideline.sync.model.Role;
 import tideline.sync.wire.Message.Ancestors;
 import tideline.sync.wire.Message.DefinitionNews;
 import tideline.sync.wire.Message.Fingerprints;
@@ -20,7 +20,7 @@ import tideline.sync.wire.Peer;
  * <p>It may show as a block or a snapshot that does not follow from what is held. Otherwise only the heads' fingerprints show it, and those are compared
  * again and again between depots, and with a train when it hears of a revocation.
  */
-final class DefinitionExchange {
+public final class DefinitionExchange implements LinkFeature {
     /** Long enough for the two ends to have each other's clocks. It doubles each time. */
     private static final long FIRST_WAIT_MILLIS = 3_000;
 
@@ -30,6 +30,7 @@ final class DefinitionExchange {
     private final Environment env;
     private final Peer peer;
     private final Outbound outbound;
+    private final BooleanSupplier isFar;
 
     /** By the name of the peer that has them. A hole ends its link, so these outlast it. */
     private final Map<String, ClockMap> holes;
@@ -41,23 +42,32 @@ final class DefinitionExchange {
     private long dueMillis;
     private boolean hadJudgedBelowCutoff;
 
-    DefinitionExchange(Environment env, Peer peer, Outbound outbound, Map<String, ClockMap> holes) {
+    public DefinitionExchange(
+            Environment env, Peer peer, Outbound outbound, BooleanSupplier isFar, Map<String, ClockMap> holes) {
         this.env = env;
         this.peer = peer;
         this.outbound = outbound;
+        this.isFar = isFar;
         this.holes = holes;
         revocationsDigest = env.host().revocations().digest();
         ClockMap hole = holes.remove(peer.name());
         lacking = hole == null ? ClockMap.EMPTY : hole;
-        dueMillis = hole != null ? env.nowMillis() : isBetweenDepots() ? env.nowMillis() + waitMillis : NEVER;
+        dueMillis =
+                hole != null ? env.nowMillis() : peer.kind().isBetweenDepots() ? env.nowMillis() + waitMillis : NEVER;
     }
 
-    /**
-     * Before each request, so that the source judges it by the latest word.
-     *
-     * @param isFar the fingerprints then wait, since the tree's links join all depots and compare them
-     */
-    void pump(boolean isFar) {
+    @Override
+    public void register(MessageRoutes routes) {
+        routes.add(DefinitionNews.class, this::on);
+    }
+
+    /** Its messages are not held back for room. */
+    @Override
+    public void onWritable() {}
+
+    /** Before each request, so that the source judges it by the latest word. */
+    @Override
+    public void pump() {
         lacking = lacking.isEmpty() ? lacking : unheldAmong(lacking);
         if (!lacking.equals(told)) {
             told = lacking;
@@ -72,9 +82,10 @@ final class DefinitionExchange {
             waitMillis = FIRST_WAIT_MILLIS;
             dueMillis = Math.min(dueMillis, env.nowMillis() + waitMillis);
         }
-        if (env.nowMillis() >= dueMillis && !isFar) {
+        // A far link's fingerprints wait, since the tree's links join all depots and compare them.
+        if (env.nowMillis() >= dueMillis && !isFar.getAsBoolean()) {
             waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
-            dueMillis = isBetweenDepots() ? env.nowMillis() + waitMillis : NEVER;
+            dueMillis = peer.kind().isBetweenDepots() ? env.nowMillis() + waitMillis : NEVER;
             sendFingerprints();
         }
     }
@@ -84,7 +95,7 @@ final class DefinitionExchange {
         holes.put(peer.name(), unheldAmong(missing));
     }
 
-    void on(DefinitionNews news) {
+    private void on(DefinitionNews news) {
         switch (news) {
             case Lacking(var writes) -> outbound.noteLacking(writes);
             case Fingerprints(var heads) -> {
@@ -131,9 +142,5 @@ final class DefinitionExchange {
 
     private boolean isHeld(long clock) {
         return env.lineage().knows(clock) && env.logged().covers(clock, 1);
-    }
-
-    private boolean isBetweenDepots() {
-        return env.isDepot() && peer.role() == Role.DEPOT;
     }
 }

@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import tideline.base.bytes.MalformedException;
-import tideline.sync.host.Environment;
 import tideline.sync.state.StateMemory;
 import tideline.sync.wire.StateMessage.DepotFound;
 import tideline.sync.wire.StateMessage.DepotsSought;
@@ -15,7 +14,6 @@ final class DepotSearch {
     /** A depot of an earlier release cannot be asked, so its trains do not wait. */
     private static final int LEAST_VERSION = 8;
 
-    private final Environment env;
     private final Session session;
     private final StateMemory memory;
 
@@ -26,8 +24,7 @@ final class DepotSearch {
     /** On a depot. */
     private final List<String> sought = new ArrayList<>();
 
-    DepotSearch(Environment env, Session session, StateMemory memory) {
-        this.env = env;
+    DepotSearch(Session session, StateMemory memory) {
         this.session = session;
         this.memory = memory;
     }
@@ -37,7 +34,7 @@ final class DepotSearch {
     }
 
     void on(DepotsSought question) {
-        MalformedException.unless(env.isDepot() && !session.isDepot(), "only a train asks a depot for other depots");
+        MalformedException.unless(session.kind().servesTrain(), "only a train asks a depot for other depots");
         sought.clear();
         sought.addAll(question.names());
     }
@@ -50,7 +47,7 @@ final class DepotSearch {
     }
 
     void ask() {
-        if (hasAsked || env.isDepot() || !session.isDepot()) {
+        if (hasAsked || !session.kind().isServedByDepot()) {
             return;
         }
         hasAsked = true;

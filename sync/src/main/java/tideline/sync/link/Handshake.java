@@ -11,6 +11,7 @@ import tideline.sync.host.Environment;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
+import tideline.sync.wire.LinkKind;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Hello;
@@ -67,6 +68,7 @@ public final class Handshake {
     private final @Nullable BooleanSupplier makeRoom;
     private Phase phase = new AwaitingHello();
     private @Nullable Hello hello;
+    private @Nullable LinkKind kind;
 
     /** @param makeRoom says whether a link that the peer dialled may go on; null if this end dialled */
     Handshake(
@@ -102,6 +104,11 @@ public final class Handshake {
         return hello;
     }
 
+    /** Known once the peer has said hello. */
+    LinkKind kind() {
+        return Objects.requireNonNull(kind);
+    }
+
     boolean hasProceeded() {
         return !(phase instanceof AwaitingHello || phase instanceof Greeted);
     }
@@ -121,6 +128,7 @@ public final class Handshake {
     private Outcome greet(Hello theirs, @Nullable String provenName, @Nullable Role provenRole) {
         phase = new Greeted();
         hello = theirs;
+        kind = LinkKind.of(env.settings().role(), theirs.role());
         codec.agreeOn(Math.min(theirs.version(), env.settings().linkVersion()));
         if (provenName != null && !provenName.equals(theirs.name())) {
             return new Refused("the name %s comes with a certificate for %s".formatted(theirs.name(), provenName));

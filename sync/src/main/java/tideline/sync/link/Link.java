@@ -14,6 +14,7 @@ import tideline.sync.metadata.FleetMembership;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
+import tideline.sync.wire.LinkKind;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.Arrived;
 import tideline.sync.wire.Message.CommonHeads;
@@ -259,6 +260,11 @@ public final class Link implements Connection.Listener, Peer {
     }
 
     @Override
+    public LinkKind kind() {
+        return handshake.kind();
+    }
+
+    @Override
     public boolean isNeighbour() {
         return isNeighbour;
     }
@@ -402,7 +408,7 @@ public final class Link implements Connection.Listener, Peer {
 
     /** A depot's, or one that shows this disk to be old, changes the state in ways that cannot be put off. */
     private boolean mayWait(CommonHeads common) {
-        return env.isDepot() && role() == Role.TRAIN && env.logged().covers(common.yours());
+        return kind().servesTrain() && env.logged().covers(common.yours());
     }
 
     private void guard(Runnable step) {

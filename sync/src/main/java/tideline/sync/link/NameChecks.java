@@ -12,8 +12,8 @@ import tideline.base.bytes.MalformedException;
 import tideline.sync.host.Environment;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.state.StateMemory;
+import tideline.sync.wire.Listing;
 import tideline.sync.wire.Membership;
-import tideline.sync.wire.Message;
 import tideline.sync.wire.NameMessage.NameChecked;
 
 /**
@@ -89,10 +89,11 @@ public final class NameChecks {
         }
 
         @Override
-        public boolean on(Message.Tagged message) {
-            if (!(message instanceof NameChecked(var listing, var depots))) {
-                return false;
-            }
+        public void register(MessageRoutes routes) {
+            routes.add(NameChecked.class, checked -> on(checked.listing(), checked.unheardDepots()));
+        }
+
+        private void on(Listing listing, List<String> depots) {
             MalformedException.unless(session.isDepot() && listing.name().equals(env.name()), "a check out of place");
             if (memory.own().isJoining()) {
                 memory.roster().merge(listing);
@@ -100,7 +101,6 @@ public final class NameChecks {
             }
             unheardByPeer = depots;
             session.reconsider();
-            return true;
         }
 
         @Override

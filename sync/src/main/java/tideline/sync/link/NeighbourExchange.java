@@ -16,7 +16,7 @@ import tideline.sync.wire.Peer;
  * What one link carries for the sake of neighbours: each end's place in their tree, and word of what depots hold. Such
  * a train keeps all that no depot is known to hold, so without that word the log of one with no depot would only grow.
  */
-public final class NeighbourExchange {
+public final class NeighbourExchange implements LinkFeature {
     private static final long HELD_INTERVAL_MILLIS = 2_000;
 
     private final Environment env;
@@ -30,7 +30,7 @@ public final class NeighbourExchange {
     /** The log as it was a moment ago. A depot that has confirmed it to its end holds its map. */
     private LogExtent uploading;
 
-    NeighbourExchange(Environment env, Peer peer, Outbound outbound, Confirmations confirmations) {
+    public NeighbourExchange(Environment env, Peer peer, Outbound outbound, Confirmations confirmations) {
         this.env = env;
         this.peer = peer;
         this.outbound = outbound;
@@ -43,14 +43,20 @@ public final class NeighbourExchange {
         return peerPlace;
     }
 
-    void on(TreePlace place) {
+    @Override
+    public void register(MessageRoutes routes) {
+        routes.add(TreePlace.class, this::on);
+        routes.add(HeldByDepots.class, this::on);
+    }
+
+    private void on(TreePlace place) {
         MalformedException.unless(peer.role() == Role.TRAIN, "a depot speaks as a neighbour");
         peerPlace = place;
         env.changed();
     }
 
     /** It may be another depot that holds them, so no upload leaves anything out on this account. */
-    void on(HeldByDepots held) {
+    private void on(HeldByDepots held) {
         MalformedException.unless(peer.isNeighbour(), "only neighbours speak for depots");
         CausalContext writes = env.causalContext(held.map());
         confirmations.relayed().note(peer.certificate(), writes);
@@ -65,7 +71,7 @@ public final class NeighbourExchange {
     }
 
     /** For a link that is streaming. */
-    public void onTimer() {
+    public void shareHeldByDepots() {
         if (peer.isNeighbour() && env.nowMillis() >= tellHeldMillis) {
             tellHeldMillis = env.nowMillis() + HELD_INTERVAL_MILLIS;
             peer.send(new HeldByDepots(confirmations.heldByDepots()));

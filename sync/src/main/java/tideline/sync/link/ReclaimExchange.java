@@ -1,7 +1,6 @@
 package tideline.sync.link;
 
 import java.util.List;
-import java.util.function.Supplier;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
@@ -16,7 +15,7 @@ import tideline.sync.wire.Message.ReclaimedMap;
  * must not pass, and the train answers with its newest map, which a streaming link otherwise never carries. A long
  * transfer asks depots to keep the tombstones that it will need.
  */
-final class ReclaimExchange {
+public final class ReclaimExchange implements LinkFeature {
     /** A map takes tens of kilobytes, which a link that comes and goes has better uses for. */
     private static final long SETTLED_MILLIS = 5_000;
 
@@ -25,6 +24,7 @@ final class ReclaimExchange {
 
     private final Environment env;
     private final Reclaimer reclaimer;
+    private final Session session;
     private final Link link;
     private ClockMap sent = ClockMap.EMPTY;
     private long askMillis = Long.MIN_VALUE;
@@ -34,16 +34,23 @@ final class ReclaimExchange {
     private long holdMillis = Long.MIN_VALUE;
     private long holdsPassedOn;
 
-    ReclaimExchange(Environment env, Reclaimer reclaimer, Link link, StagedTransfer staged) {
-        this.staged = staged;
+    public ReclaimExchange(Environment env, Reclaimer reclaimer, Session session) {
+        this.session = session;
+        staged = session.inbound().staged();
         this.entriesAtLastHold = staged.entries();
         this.env = env;
         this.reclaimer = reclaimer;
-        this.link = link;
+        link = session.link();
     }
 
-    public void onTimer(Supplier<CausalContext> heldByPeer) {
+    @Override
+    public void register(MessageRoutes routes) {
+        routes.add(ReclaimedMap.class, this::on);
+        routes.add(HoldReclaiming.class, reclaimer::on);
+    }
 
+    @Override
+    public void onTimer() {
         if (link.role() == Role.DEPOT) {
             holdIfAdvancing();
             holdsPassedOn = reclaimer.passHoldsOn(holdsPassedOn, link::send);
@@ -55,7 +62,7 @@ final class ReclaimExchange {
         if (asks) {
             askMillis = env.nowMillis() + reclaimer.intervalMillis();
             // The last map that it sent may cover a checkpoint that was taken since.
-            noteHeld(heldByPeer.get());
+            onPeerHolds(session.heldByPeer());
         }
         ClockMap reclaimed = env.store().reclaimed();
         if (link.role() == Role.TRAIN && (asks || !reclaimed.equals(sent))) {
@@ -64,15 +71,15 @@ final class ReclaimExchange {
         }
     }
 
-    void on(ReclaimedMap message) {
+    private void on(ReclaimedMap message) {
         reclaimer.noteReclaimedByDepot(message.map());
+        if (!session.told().isMapCurrent()) {
+            session.told().sendMap(false);
+        }
     }
 
-    void on(HoldReclaiming hold) {
-        reclaimer.on(hold);
-    }
-
-    void noteHeld(CausalContext held) {
+    @Override
+    public void onPeerHolds(CausalContext held) {
         reclaimer.noteHeld(link.name(), link.role() == Role.DEPOT, held);
     }
 

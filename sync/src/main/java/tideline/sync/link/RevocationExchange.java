@@ -12,7 +12,7 @@ import tideline.sync.wire.Peer;
  * lists themselves only to a peer whose digest differs. So a new list floods the fleet once, and a redial costs a few
  * bytes. Every link takes part, whether or not it carries writes.
  */
-final class RevocationExchange {
+public final class RevocationExchange implements LinkFeature {
     /** A peer may have ignored a list whose authority it had not yet been given. */
     private static final long REMINDER_MILLIS = 60_000;
 
@@ -28,17 +28,26 @@ final class RevocationExchange {
     private List<byte[]> unmerged = List.of();
 
     private boolean merging;
-    private boolean hasHeard;
 
-    RevocationExchange(Environment env, Peer peer) {
+    public RevocationExchange(Environment env, Peer peer) {
         this.env = env;
         this.revocations = env.host().revocations();
         this.peer = peer;
         announcedDigest = revocations.digest();
     }
 
+    @Override
+    public void register(MessageRoutes routes) {
+        routes.add(Revoked.class, this::on);
+    }
+
+    /** Its messages are not held back for room. */
+    @Override
+    public void onWritable() {}
+
     /** Sends the digest on a new link and now and then, and the lists when they have changed. */
-    void pump() {
+    @Override
+    public void pump() {
         long digest = revocations.digest();
         boolean changed = digest != announcedDigest;
         if (changed || env.nowMillis() >= nextReminderMillis) {
@@ -46,8 +55,7 @@ final class RevocationExchange {
         }
     }
 
-    void on(Revoked revoked) {
-        hasHeard = true;
+    private void on(Revoked revoked) {
         peerDigest = revoked.digest();
         long digest = revocations.digest();
         if (digest != peerDigest && !revoked.lists().isEmpty()) {
@@ -56,11 +64,6 @@ final class RevocationExchange {
         } else if (digest != peerDigest && digest != 0) {
             announce(digest, revocations.lists());
         }
-    }
-
-    /** Whether this replica knows of all the revocations that the peer can tell it of. */
-    boolean isSettled() {
-        return hasHeard && (peerDigest == 0 || peerDigest == revocations.digest());
     }
 
     /** Whether the peer is known to have all that this replica knows of. */

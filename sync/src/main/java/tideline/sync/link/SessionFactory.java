@@ -1,17 +1,15 @@
 package tideline.sync.link;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
-import tideline.clock.ClockMap;
 import tideline.sync.catchup.Inbound;
 import tideline.sync.catchup.Outbound;
 import tideline.sync.commit.Applier;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.custody.Confirmations;
+import tideline.sync.custody.UnverifiedClaims;
+import tideline.sync.fork.Forks;
 import tideline.sync.host.Environment;
-import tideline.sync.retention.Reclaimer;
 import tideline.sync.state.PeerAnnouncements;
 import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Peer;
@@ -22,28 +20,30 @@ public final class SessionFactory {
     private final BiFunction<Peer, Inbound.Listener, Inbound> inbounds;
     private final BiFunction<Peer, CommonHeads, Outbound> outbounds;
     private final Confirmations confirmations;
+    private final Forks forks;
+    private final UnverifiedClaims claims;
     private final Applier applier;
-    private final Reclaimer reclaimer;
     private final TrackedMap logged;
     private final TrackedMap readable;
     private final List<LinkFeatureFactory> features;
-    private final Map<String, ClockMap> holes = new HashMap<>();
 
     public SessionFactory(
             Environment env,
             BiFunction<Peer, Inbound.Listener, Inbound> inbounds,
             BiFunction<Peer, CommonHeads, Outbound> outbounds,
             Confirmations confirmations,
+            Forks forks,
+            UnverifiedClaims claims,
             Applier applier,
-            Reclaimer reclaimer,
             TrackedMap readable,
             List<LinkFeatureFactory> features) {
         this.env = env;
         this.inbounds = inbounds;
         this.outbounds = outbounds;
         this.confirmations = confirmations;
+        this.forks = forks;
+        this.claims = claims;
         this.applier = applier;
-        this.reclaimer = reclaimer;
         this.readable = readable;
         this.features = features;
         logged = new TrackedMap(env.lineage(), env::newest);
@@ -66,11 +66,12 @@ public final class SessionFactory {
                         applier),
                 listener -> inbounds.apply(link, listener),
                 outbound,
-                new DefinitionExchange(env, link, outbound, holes),
                 confirmations,
-                applier,
-                reclaimer);
+                forks,
+                claims,
+                applier);
         features.forEach(feature -> session.add(feature.start(session)));
+        session.start();
         return session;
     }
 }

@@ -13,6 +13,7 @@ import tideline.sync.commit.Removals;
 import tideline.sync.custody.Confirmations;
 import tideline.sync.custody.ParkedParcels;
 import tideline.sync.custody.ParkedParcels.Parked;
+import tideline.sync.fork.Forks;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaEvent;
@@ -68,6 +69,7 @@ public final class Admission {
     private final Environment env;
     private final GroupCommitter committer;
     private final Confirmations confirmations;
+    private final Forks forks;
     private final CopyFinder copies;
     private final ParkedParcels parked;
     private Phase phase = new Waiting(null, Long.MIN_VALUE);
@@ -76,12 +78,19 @@ public final class Admission {
     private TickSet blocked = new TickSet();
     private long busyUntilMillis = Long.MIN_VALUE;
 
-    public Admission(Environment env, GroupCommitter committer, Confirmations confirmations, CopyFinder copies) {
+    public Admission(
+            Environment env,
+            GroupCommitter committer,
+            Confirmations confirmations,
+            ParkedParcels parked,
+            Forks forks,
+            CopyFinder copies) {
         this.env = env;
         this.committer = committer;
         this.confirmations = confirmations;
+        this.parked = parked;
+        this.forks = forks;
         this.copies = copies;
-        parked = confirmations.parked();
     }
 
     /** The parked writes that the last whole pass could not admit, however many others it did. */
@@ -95,7 +104,7 @@ public final class Admission {
     }
 
     public void advance() {
-        if (parked.isEmpty() || confirmations.forks().open() != null) {
+        if (parked.isEmpty() || forks.open() != null) {
             return;
         }
         if (phase instanceof Waiting(ClockMap judged, long untilMillis)

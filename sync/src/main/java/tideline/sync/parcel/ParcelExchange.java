@@ -1,12 +1,16 @@
 package tideline.sync.parcel;
 
 import tideline.sync.custody.Confirmations;
+import tideline.sync.custody.OutboxRoom;
+import tideline.sync.custody.ParkedParcels;
+import tideline.sync.custody.UnsettledWrites;
+import tideline.sync.custody.UnverifiedClaims;
 import tideline.sync.host.Environment;
 import tideline.sync.link.LinkFeature;
 import tideline.sync.link.LinkFeatureFactory;
+import tideline.sync.link.MessageRoutes;
 import tideline.sync.link.Session;
 import tideline.sync.stream.UnloggedBytes;
-import tideline.sync.wire.Message;
 import tideline.sync.wire.ParcelMessage;
 
 /** One link's parcels, in both directions. They go beside the streams, and bring the unsettled writes that no stream can. */
@@ -24,29 +28,36 @@ public final class ParcelExchange implements LinkFeature {
     }
 
     public static LinkFeatureFactory factory(
-            Environment env, Confirmations confirmations, Admission admission, UnloggedBytes unlogged) {
-        var parking = new Parking(env, confirmations.parked(), confirmations.room());
+            Environment env,
+            Confirmations confirmations,
+            UnsettledWrites unsettledWrites,
+            ParkedParcels parked,
+            OutboxRoom room,
+            UnverifiedClaims claims,
+            Admission admission,
+            UnloggedBytes unlogged) {
+        var parking = new Parking(env, parked, room);
         var given = new GivenByDepots(env);
         return session -> {
-            var route = new ParcelRoute(env, session, confirmations, admission, given);
+            var route = new ParcelRoute(env, session, confirmations, unsettledWrites, parked, admission, given);
             return new ParcelExchange(
                     session,
-                    new ParcelSender(env, session, confirmations, route),
-                    new ParcelReceiver(env, session, confirmations, parking, route, unlogged));
+                    new ParcelSender(env, session, confirmations, unsettledWrites, parked, claims, route),
+                    new ParcelReceiver(env, session, unsettledWrites, parked, parking, route, unlogged));
         };
     }
 
     @Override
-    public boolean on(Message.Tagged message) {
-        if (!(message instanceof ParcelMessage news)) {
-            return false;
-        }
+    public void register(MessageRoutes routes) {
+        routes.add(ParcelMessage.class, this::on);
+    }
+
+    private void on(ParcelMessage news) {
         switch (news) {
             case ParcelMessage.Unsettled unsettled -> session.inbound().on(unsettled);
             case ParcelMessage.Offer offer -> receiver.on(offer);
             case ParcelMessage.ParcelAck ack -> sender.on(ack);
         }
-        return true;
     }
 
     @Override

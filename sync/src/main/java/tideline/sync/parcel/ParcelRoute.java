@@ -4,6 +4,7 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.sync.custody.Confirmations;
+import tideline.sync.custody.ParkedParcels;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
@@ -25,22 +26,26 @@ import tideline.sync.wire.ParcelMessage.ParcelAck;
  * </table>
  */
 record ParcelRoute(
-        Environment env, Session session, Confirmations confirmations, Admission admission, GivenByDepots given) {
+        Environment env,
+        Session session,
+        Confirmations confirmations,
+        UnsettledWrites unsettledWrites,
+        ParkedParcels parkedParcels,
+        Admission admission,
+        GivenByDepots given) {
     /** False if there is certainly nothing to offer. It is asked very often. */
     boolean isOpen() {
         boolean hasRoute = env.isDepot()
                 ? session.isDepot() ? session.isStreaming() : session.outbound().offersSnapshot()
                 : session.isStreaming() || session.isDepot() || !session.allowsDeltas();
-        return hasRoute
-                && !(confirmations.unsettled().isEmpty() && unprovenToAskAbout().isEmpty());
+        return hasRoute && !(unsettledWrites.isEmpty() && unprovenToAskAbout().isEmpty());
     }
 
     TickSet writesToOffer() {
-        UnsettledWrites unsettled = confirmations.unsettled();
         if (!isOpen()) {
             return new TickSet();
         } else if (!env.isDepot()) {
-            TickSet writes = session.isStreaming() ? unsettled.all() : unsettled.overdue();
+            TickSet writes = session.isStreaming() ? unsettledWrites.all() : unsettledWrites.overdue();
             unprovenToAskAbout()
                     .headsIn(env.logged())
                     .headsIn(session.heldByPeer())
@@ -48,24 +53,24 @@ record ParcelRoute(
                     .forEach(head -> writes.add(head.clock(), head.tick(), head.tick()));
             return writes;
         } else if (!session.isDepot()) {
-            return unsettled.overdue().within(env.logged());
+            return unsettledWrites.overdue().within(env.logged());
         }
-        TickSet writes = unsettled.overdue().minus(admission.queued()).minus(given.all());
-        TickSet parked = confirmations.parked().writes().within(unsettled.all());
+        TickSet writes = unsettledWrites.overdue().minus(admission.queued()).minus(given.all());
+        TickSet parked = parkedParcels.writes().within(unsettledWrites.all());
         writes.add(parked.within(CausalContext.ofTicks(confirmations.ownPartOf(parked.lastTags()))));
         return writes;
     }
 
     /** The peer's parcels of these writes have been saved here. */
     void noteParked(TickSet writes) {
-        if (env.isDepot() && session.isDepot()) {
+        if (session.kind().settlesWrites()) {
             given.add(session.link(), writes);
         }
     }
 
     /** A train has no parcels of these. It names those that the peer holds, since only an ack says what is settled. */
     private ClockMap unprovenToAskAbout() {
-        return !env.isDepot() && takesPeersWord() ? confirmations.unsettled().unproven() : ClockMap.EMPTY;
+        return !env.isDepot() && takesPeersWord() ? unsettledWrites.unproven() : ClockMap.EMPTY;
     }
 
     private boolean takesPeersWord() {
@@ -84,7 +89,7 @@ record ParcelRoute(
         // A depot that is being refilled from a train's log would get that train's newest writes last.
         long aheadOfThem =
                 session.inbound().missingWrites() - offered.minus(env.logged()).writeCount();
-        return env.isDepot() && !session.isDepot() && aheadOfThem > env.tuning().liveWrites();
+        return session.kind().servesTrain() && aheadOfThem > env.tuning().liveWrites();
     }
 
     /** A depot takes only another depot's word. */
@@ -98,7 +103,7 @@ record ParcelRoute(
             confirmations.settle(
                     env.causalContext(others.union(own.meet(env.causalContext(confirmations.confirmed())))));
         }
-        if (env.isDepot() && session.isDepot()) {
+        if (session.kind().settlesWrites()) {
             confirmations.noteLoggedByPeerDepot(env.causalContext(ack.logged()));
         }
     }

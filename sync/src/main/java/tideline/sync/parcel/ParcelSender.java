@@ -8,8 +8,10 @@ import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.sync.custody.Confirmations;
 import tideline.sync.custody.ParcelSeal;
+import tideline.sync.custody.ParkedParcels;
 import tideline.sync.custody.PeerCustody;
 import tideline.sync.custody.UnsettledWrites;
+import tideline.sync.custody.UnverifiedClaims;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.link.Session;
@@ -59,6 +61,8 @@ final class ParcelSender {
     private final Session session;
     private final Peer peer;
     private final Confirmations confirmations;
+    private final ParkedParcels parked;
+    private final UnverifiedClaims claims;
     private final UnsettledWrites unsettled;
     private final PeerCustody custody;
     private final ParcelRoute route;
@@ -95,12 +99,21 @@ final class ParcelSender {
     private long restUntilMillis = Long.MIN_VALUE;
     private long reviewMillis = Long.MIN_VALUE;
 
-    ParcelSender(Environment env, Session session, Confirmations confirmations, ParcelRoute route) {
+    ParcelSender(
+            Environment env,
+            Session session,
+            Confirmations confirmations,
+            UnsettledWrites unsettled,
+            ParkedParcels parked,
+            UnverifiedClaims claims,
+            ParcelRoute route) {
         this.env = env;
         this.session = session;
         this.confirmations = confirmations;
+        this.unsettled = unsettled;
+        this.parked = parked;
+        this.claims = claims;
         peer = session.link();
-        unsettled = confirmations.unsettled();
         custody = session.outbound().peerCustody();
         this.route = route;
         resends = new FreedParcelResends(env, session, unsettled.versions());
@@ -118,14 +131,12 @@ final class ParcelSender {
             reviewMillis = env.nowMillis() + INTERVAL_MILLIS;
             confirmations.noteLoggedByPeerDepot(session.heldByPeer());
         }
-        if (!(phase instanceof Ready)
-                || (offered.isEmpty() && !route.isOpen())
-                || confirmations.mayHoldOnlyTags(peer)) {
+        if (!(phase instanceof Ready) || (offered.isEmpty() && !route.isOpen()) || claims.mayHoldOnlyTags(peer)) {
             return;
         }
         boolean isDue = env.nowMillis() >= offerMillis;
-        long revision = unsettled.revision() + confirmations.parked().revision();
-        boolean isEager = sendsAll() || !confirmations.parked().isEmpty();
+        long revision = unsettled.revision() + parked.revision();
+        boolean isEager = sendsAll() || !parked.isEmpty();
         if (!isDue && !(isEager && revision != seenRevision)) {
             return;
         }
@@ -233,9 +244,7 @@ final class ParcelSender {
     private void pack(TickSet wanted) {
         phase = new Packing();
         CausalContext logged = env.logged().copy();
-        long first = Math.max(
-                env.outbox().firstPositionOf(wanted),
-                sendsAll() ? 0 : confirmations.parked().firstPosition());
+        long first = Math.max(env.outbox().firstPositionOf(wanted), sendsAll() ? 0 : parked.firstPosition());
         long from = position >= env.outbox().end() ? first : Math.max(position, first);
         boolean isSigned = peer.isNeighbour();
         var packer = new ParcelPacker(

@@ -13,13 +13,12 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tideline.sync.host.Environment;
 import tideline.sync.link.LinkFeature;
+import tideline.sync.link.MessageRoutes;
 import tideline.sync.link.Session;
 import tideline.sync.state.StateMemory;
-import tideline.sync.wire.GatherMessage;
 import tideline.sync.wire.GatherMessage.Gather;
 import tideline.sync.wire.GatherMessage.Gathered;
 import tideline.sync.wire.GatherMessage.Heard;
-import tideline.sync.wire.Message;
 import tideline.sync.wire.StateMessage;
 import tideline.sync.wire.StateMessage.Standing;
 
@@ -157,13 +156,13 @@ public final class Gatherings {
                 || askedBy(each -> each.name().equals(peer.name())).size()
                         >= (peer.isDepot() ? MOST_FOR_A_DEPOT : MOST_FOR_A_TRAIN)) {
             // A train's writes leave it by its depot, whoever asked first.
-            boolean isToOwnDepot = !env.isDepot() && peer.isDepot();
+            boolean isToOwnDepot = peer.kind().isServedByDepot();
             peer.link().send(isToOwnDepot ? answer(request.id(), false, List.of()) : Gathered.nothing(request.id()));
         } else if (finished.get(request.id()) instanceof Boolean leftSalvage) {
             peer.link().send(answer(request.id(), leftSalvage, List.of()));
         } else {
             askers.put(request.id(), peer);
-            open(new Gather(request.id(), request.isFromDepot() && peer.isDepot() && env.isDepot()));
+            open(new Gather(request.id(), request.isFromDepot() && peer.kind().isBetweenDepots()));
         }
     }
 
@@ -227,15 +226,10 @@ public final class Gatherings {
     /** Tells the {@link Gatherings} what one peer says. */
     private record GatherExchange(Gatherings gatherings, Session peer) implements LinkFeature {
         @Override
-        public boolean on(Message.Tagged message) {
-            if (message instanceof Standing) {
-                gatherings.join(peer);
-            } else if (message instanceof Gather request) {
-                gatherings.on(peer, request);
-            } else if (message instanceof Gathered answer) {
-                gatherings.on(peer, answer);
-            }
-            return message instanceof GatherMessage;
+        public void register(MessageRoutes routes) {
+            routes.add(Standing.class, _ -> gatherings.join(peer));
+            routes.add(Gather.class, request -> gatherings.on(peer, request));
+            routes.add(Gathered.class, answer -> gatherings.on(peer, answer));
         }
 
         @Override

@@ -15,6 +15,7 @@ import tideline.sync.commit.TrackedMap;
 import tideline.sync.custody.Confirmations;
 import tideline.sync.custody.LostWrites;
 import tideline.sync.custody.OutboxWriter;
+import tideline.sync.custody.ParkedParcels;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.link.Session;
@@ -98,6 +99,7 @@ public final class LossAcceptance {
     private final LostWrites lost;
     private final SetAsideLogs setAside;
     private final Confirmations confirmations;
+    private final ParkedParcels parkedParcels;
     private final CopyFinder copies;
     private final LateRemovals late;
     private final TrackedMap readable;
@@ -123,6 +125,7 @@ public final class LossAcceptance {
             LostWrites lost,
             SetAsideLogs setAside,
             Confirmations confirmations,
+            ParkedParcels parkedParcels,
             CopyFinder copies,
             LateRemovals late,
             TrackedMap readable,
@@ -136,6 +139,7 @@ public final class LossAcceptance {
         this.lost = lost;
         this.setAside = setAside;
         this.confirmations = confirmations;
+        this.parkedParcels = parkedParcels;
         this.copies = copies;
         this.late = late;
     }
@@ -172,11 +176,11 @@ public final class LossAcceptance {
         }
         // A member that has been heard has said nothing of the writes that were parked later, so the two go together.
         Command heldUp = waiting instanceof Command earlier && earlier.wasHeldUp ? earlier : null;
-        TickSet parked = heldUp == null ? confirmations.parked().writes() : heldUp.parked;
+        TickSet parked = heldUp == null ? parkedParcels.writes() : heldUp.parked;
         var fetch = new LastFetch(
                 env,
                 parked,
-                confirmations.parked().arrivedMillis(),
+                parkedParcels.arrivedMillis(),
                 linked,
                 name -> without.contains(name) || memory.roster().isRetired(name));
         if (waiting instanceof Command earlier) {

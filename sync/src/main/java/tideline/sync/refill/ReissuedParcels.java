@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import tideline.clock.CausalContext;
 import tideline.clock.TickSet;
 import tideline.sync.custody.Confirmations;
+import tideline.sync.custody.ParkedParcels;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.link.Session;
@@ -19,22 +20,25 @@ public final class ReissuedParcels {
 
     private final Environment env;
     private final Confirmations confirmations;
+    private final ParkedParcels parkedParcels;
     private final CopyFinder copies;
     private long reviewMillis;
 
-    public ReissuedParcels(Environment env, Confirmations confirmations, CopyFinder copies) {
+    public ReissuedParcels(
+            Environment env, Confirmations confirmations, ParkedParcels parkedParcels, CopyFinder copies) {
         this.env = env;
         this.confirmations = confirmations;
+        this.parkedParcels = parkedParcels;
         this.copies = copies;
         reviewMillis = env.nowMillis();
     }
 
     public void onTimer(Supplier<List<Session>> linked) {
-        if (env.nowMillis() < reviewMillis || confirmations.parked().isEmpty()) {
+        if (env.nowMillis() < reviewMillis || parkedParcels.isEmpty()) {
             return;
         }
         reviewMillis = Long.MAX_VALUE;
-        TickSet parked = confirmations.parked().writes();
+        TickSet parked = parkedParcels.writes();
         env.loop().offload(Lane.BULK, () -> reissuedAmong(parked), gone -> {
             reviewMillis = env.nowMillis() + REVIEW_MILLIS;
             if (!gone.isEmpty()) {

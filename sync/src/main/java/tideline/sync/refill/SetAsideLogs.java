@@ -19,6 +19,7 @@ import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.RemoteBatch;
 import tideline.sync.custody.Confirmations;
 import tideline.sync.custody.LostWrites;
+import tideline.sync.custody.ParkedParcels;
 import tideline.sync.host.DiskRoom;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -58,6 +59,7 @@ public final class SetAsideLogs {
     private final Environment env;
     private final GroupCommitter committer;
     private final Confirmations confirmations;
+    private final ParkedParcels parkedParcels;
     private final LostWrites lost;
 
     /** For the upkeep lane. */
@@ -76,13 +78,19 @@ public final class SetAsideLogs {
     private long placedMillis = Long.MIN_VALUE;
 
     /** Blocks on the disk, if any log has been set aside. */
-    public SetAsideLogs(Environment env, GroupCommitter committer, Confirmations confirmations, LostWrites lost) {
+    public SetAsideLogs(
+            Environment env,
+            GroupCommitter committer,
+            Confirmations confirmations,
+            ParkedParcels parkedParcels,
+            LostWrites lost) {
         this.env = env;
         this.committer = committer;
         this.confirmations = confirmations;
+        this.parkedParcels = parkedParcels;
         this.lost = lost;
         logs = env.storage().salvage();
-        survey = survey(env.causalContext(env.newest()), confirmations.parked().writes());
+        survey = survey(env.causalContext(env.newest()), parkedParcels.writes());
         readAgainMillis = env.nowMillis() + READ_AGAIN_MILLIS;
     }
 
@@ -145,7 +153,7 @@ public final class SetAsideLogs {
     /** @param then is told whether the disk took it */
     private void change(String work, Consumer<SalvagedLog> change, Consumer<Boolean> then) {
         CausalContext held = env.causalContext(env.newest());
-        TickSet parked = confirmations.parked().writes();
+        TickSet parked = parkedParcels.writes();
         Supplier<Survey> changeAll = () -> {
             logs.stream().filter(log -> !log.isSpent()).forEach(log -> DiskRoom.suffices(() -> change.accept(log)));
             return survey(held, parked);
@@ -164,7 +172,7 @@ public final class SetAsideLogs {
         }
         isReading = true;
         CausalContext held = env.causalContext(env.newest());
-        TickSet parked = confirmations.parked().writes();
+        TickSet parked = parkedParcels.writes();
         List<CausalContext> heldByPeers = survey.nextToGiveWay.stream()
                 .map(holdersOf)
                 .flatMap(List::stream)

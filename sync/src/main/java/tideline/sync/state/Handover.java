@@ -9,6 +9,8 @@ import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.log.LogExtent;
 import tideline.sync.custody.Confirmations;
+import tideline.sync.custody.ParkedParcels;
+import tideline.sync.custody.UnverifiedClaims;
 import tideline.sync.host.Environment;
 
 /**
@@ -32,13 +34,22 @@ public final class Handover {
     private final Environment env;
     private final Supplier<Elsewhere> elsewhere;
     private final Confirmations confirmations;
+    private final ParkedParcels parkedParcels;
+    private final UnverifiedClaims claims;
 
     /** Oldest first. */
     private final List<Moment> moments = new ArrayList<>();
 
-    public Handover(Environment env, Supplier<Elsewhere> elsewhere, Confirmations confirmations) {
+    public Handover(
+            Environment env,
+            Supplier<Elsewhere> elsewhere,
+            Confirmations confirmations,
+            ParkedParcels parkedParcels,
+            UnverifiedClaims claims) {
         this.env = env;
         this.confirmations = confirmations;
+        this.parkedParcels = parkedParcels;
+        this.claims = claims;
         this.elsewhere = elsewhere;
     }
 
@@ -49,7 +60,7 @@ public final class Handover {
 
     /** All that it held this long ago is on a peer's disk. Null if that is not known of any moment at which it was asked. */
     public @Nullable Long handedOverAgoMillis() {
-        if (confirmations.areInDoubt()) {
+        if (claims.areInDoubt()) {
             moments.clear();
             return null;
         }
@@ -57,8 +68,7 @@ public final class Handover {
             moments.removeLast();
         }
         LogExtent log = env.log().extent();
-        moments.add(new Moment(
-                env.nowMillis(), log.newest(), log.end(), confirmations.parked().writes()));
+        moments.add(new Moment(env.nowMillis(), log.newest(), log.end(), parkedParcels.writes()));
         Elsewhere safe = elsewhere.get();
         for (int i = moments.size() - 1; i >= 0; i--) {
             Moment moment = moments.get(i);

@@ -7,7 +7,6 @@ import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 import tideline.base.budget.LinkShare;
 import tideline.sync.host.Environment;
-import tideline.sync.model.Role;
 import tideline.sync.wire.Peer;
 
 /**
@@ -144,7 +143,7 @@ public final class UnloggedBytes {
 
     /** The streams that are held back may fill the room, and only another depot can end their wait. Its window bounds it. */
     private boolean goesFirst(Peer peer) {
-        return env.isDepot() && peer.role() == Role.DEPOT && awaitsSettling.getAsBoolean();
+        return peer.kind().settlesWrites() && awaitsSettling.getAsBoolean();
     }
 
     private void noteHeld(Peer peer, long bytes) {

@@ -107,7 +107,7 @@ public final class NeighbourTree implements StreamTree {
     public void onTimer(List<Session> sessions) {
         sessions.stream()
                 .filter(Session::isStreaming)
-                .forEach(session -> session.neighbouring().onTimer());
+                .forEach(session -> session.neighbouring().shareHeldByDepots());
         blocklist.onTimer();
         if (phase instanceof OnTrial) {
             return;

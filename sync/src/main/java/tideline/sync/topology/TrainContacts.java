@@ -74,7 +74,7 @@ final class TrainContacts {
 
     void onUp(Session session) {
         leaving.remove(session.name());
-        if (!env.isDepot() && session.isDepot() && session.link().address() instanceof String address) {
+        if (session.kind().isServedByDepot() && session.link().address() instanceof String address) {
             greeted.put(address, session.name());
         }
     }

@@ -13,10 +13,10 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.FeatureLevel;
 import tideline.sync.host.Signatures;
 import tideline.sync.link.LinkFeature;
+import tideline.sync.link.MessageRoutes;
 import tideline.sync.link.Session;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Wait;
-import tideline.sync.wire.Message;
 import tideline.sync.wire.TrustMessage;
 import tideline.sync.wire.TrustMessage.LevelReached;
 import tideline.sync.wire.TrustMessage.SignatureWanted;
@@ -65,10 +65,11 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
     }
 
     @Override
-    public boolean on(Message.Tagged message) {
-        if (!(message instanceof TrustMessage known)) {
-            return false;
-        }
+    public void register(MessageRoutes routes) {
+        routes.add(TrustMessage.class, this::on);
+    }
+
+    private void on(TrustMessage known) {
         Signatures signatures = env.signatures();
         switch (known) {
             case LevelReached(int level) -> onLevel(level);
@@ -76,7 +77,6 @@ public final class SignatureExchange implements LinkFeature, WaitSource {
             case SignatureWanted(var writes) when signatures != null -> onWanted(writes, signatures);
             case Signed _, SignatureWanted _ -> {}
         }
-        return true;
     }
 
     @Override

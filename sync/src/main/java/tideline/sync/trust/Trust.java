@@ -99,7 +99,7 @@ public final class Trust {
 
     void add(Session session, WaitSource exchange) {
         exchanges.add(exchange);
-        if (session.isDepot() || !env.isDepot()) {
+        if (!session.kind().servesTrain()) {
             sources.add(session);
         }
     }

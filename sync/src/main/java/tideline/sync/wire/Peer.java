@@ -11,6 +11,8 @@ public interface Peer {
 
     Role role();
 
+    LinkKind kind();
+
     /** Names the peer's process. Its name will not do, since a clone has the same. */
     String process();
 
