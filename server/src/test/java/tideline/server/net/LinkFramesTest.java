@@ -47,7 +47,7 @@ class LinkFramesTest {
     @Test
     void aStrangersFirstFrameMustBeSmall() {
         ByteBuf lengthAlone =
-                LinkFrames.encode(new byte[LinkFrames.MAX_FIRST_BYTES + 1]).slice(0, 2);
+                LinkFrames.encode(new byte[LinkFrames.MAX_FIRST_BYTES + 1]).slice(0, 3);
         assertThrows(
                 MalformedException.class, () -> new LinkFrames(LinkMemory.withoutDisk()).decode(lengthAlone, _ -> {}));
     }

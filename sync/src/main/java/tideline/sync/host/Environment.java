@@ -75,6 +75,11 @@ public record Environment(
         return settings.role() == Role.DEPOT;
     }
 
+    /** Whether this is a train that keeps only some ranges. Its maps then say what it has seen, and not what it could give back. */
+    public boolean isScoped() {
+        return !store().scope().isAll();
+    }
+
     public SyncTuning tuning() {
         return settings.tuning();
     }

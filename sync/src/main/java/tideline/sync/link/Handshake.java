@@ -8,6 +8,7 @@ import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
@@ -88,7 +89,13 @@ public final class Handshake {
 
     void sayHello(long instance) {
         ReplicaSettings settings = env.settings();
-        peer.send(new Hello(settings.linkVersion(), settings.name(), settings.role(), instance, membership.told()));
+        peer.send(new Hello(
+                settings.linkVersion(),
+                settings.name(),
+                settings.role(),
+                instance,
+                membership.told(),
+                env.store().scope().stored()));
     }
 
     void proceed() {
@@ -141,6 +148,9 @@ public final class Handshake {
             return new Refused("the certificate of %s states no role: run `tideline certs issue --role depot %s`"
                     .formatted(provenName, provenName));
         }
+        if (whyScopeRulesOut(theirs) instanceof String reason) {
+            return new Refused(reason);
+        }
         if (peer.isNeighbour() && theirs.role() != Role.TRAIN) {
             return new Refused("a neighbour must be a train");
         }
@@ -150,6 +160,19 @@ public final class Handshake {
         return theirs.name().equals(env.name()) || membership.admits(theirs.membership(), provenName != null)
                 ? new Introduced()
                 : new Refused(membership.whyRefused(env.name()));
+    }
+
+    private @Nullable String whyScopeRulesOut(Hello theirs) {
+        if (!theirs.scope().isAll() && (theirs.role() != Role.TRAIN || !env.isDepot())) {
+            return "%s has a scope, and so can link only as a train with a depot".formatted(theirs.name());
+        }
+        if (env.isScoped() && theirs.role() != Role.DEPOT) {
+            return "%s has a scope, and so has no neighbours".formatted(env.name());
+        }
+        return env.isScoped() && theirs.version() < ProtocolVersions.SCOPES
+                ? "%s runs a release that cannot serve a scope: upgrade it, or give %s another --peer"
+                        .formatted(theirs.name(), env.name())
+                : null;
     }
 
     private Outcome accept(MapAnnouncement theirs, boolean hasCertificate) {

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.ReleaseVersion;
 import tideline.base.bytes.MalformedException;
+import tideline.record.range.RangeSet;
 import tideline.sync.host.Connection;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
@@ -262,6 +263,11 @@ public final class Link implements Connection.Listener, Peer {
     @Override
     public LinkKind kind() {
         return handshake.kind();
+    }
+
+    @Override
+    public RangeSet scope() {
+        return Objects.requireNonNull(hello()).scope();
     }
 
     @Override

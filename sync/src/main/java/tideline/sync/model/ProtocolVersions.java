@@ -15,6 +15,9 @@ public final class ProtocolVersions {
     public static final int OLDEST = 7;
     public static final int NEWEST = 8;
 
+    /** The first in which a depot serves scopes. */
+    public static final int SCOPES = 8;
+
     private static final int CONTINUES = 0x80;
 
     private ProtocolVersions() {}

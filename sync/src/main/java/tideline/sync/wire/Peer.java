@@ -1,6 +1,7 @@
 package tideline.sync.wire;
 
 import java.util.OptionalLong;
+import tideline.record.range.RangeSet;
 import tideline.sync.model.Role;
 
 /** The other end of a link, as the streams on it see it. */
@@ -10,6 +11,14 @@ public interface Peer {
     String name();
 
     Role role();
+
+    /** The records that it keeps. */
+    RangeSet scope();
+
+    /** Whether it is a train that keeps only some ranges. What it has seen is then no copy. */
+    default boolean isScoped() {
+        return !scope().isAll();
+    }
 
     LinkKind kind();
 
