@@ -47,6 +47,7 @@ What older pages call a *removal* is now a tombstone.
 - [Records larger than memory](large-records.md)
 - [Reclaiming removals](reclaiming.md)
 - [Users, roles and tokens](users.md)
+- [What a scoped train answers](scoped-api.md)
 - [The sync call and its checkpoints](sync-checkpoints.md)
 - [The PostgreSQL mirror](postgres-mirror.md)
 

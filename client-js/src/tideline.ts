@@ -28,6 +28,7 @@ import type {
   Me,
   RangeOptions,
   ReadOptions,
+  ScopeOptions,
   Status,
   StreamOptions,
   Tag,
@@ -46,6 +47,10 @@ export interface FeedOptions extends StreamOptions, RangeOptions {
 
 const reading = (options: ReadOptions) => ({ params: { query: waiting(options) }, signal: options.signal });
 const readingMany = (options: RangeOptions) => ({ params: { query: ranging(options) }, signal: options.signal });
+const readingRanges = (options: ScopeOptions) => ({
+  params: { query: { scope: options.scope, ...ranging(options, "scope") } },
+  signal: options.signal,
+});
 
 /** One replica, usually the one beside the application. It holds nothing open, so there is nothing to close. */
 export class Tideline {
@@ -91,10 +96,10 @@ export class Tideline {
   }
 
   /** Every record as of one instant. An export that is cut short throws `NoAnswer`, rather than ending. */
-  async *export(options: RangeOptions = {}): AsyncGenerator<ExportedRecord, void> {
+  async *export(options: ScopeOptions = {}): AsyncGenerator<ExportedRecord, void> {
     // A proxy may give a proper end to half an export, so this asks for one that ends with an empty line.
     const headers = { Accept: "application/x-ndjson; end=empty-line" };
-    const call = this.#http.GET("/v1/export", { ...readingMany(options), headers, parseAs: "stream" });
+    const call = this.#http.GET("/v1/export", { ...readingRanges(options), headers, parseAs: "stream" });
     const data = await download(call, options.signal);
     for await (const line of linesOf(data, options.signal)) {
       if (line === "") return;
@@ -118,8 +123,8 @@ export class Tideline {
   }
 
   /** The same on replicas that hold the same data. */
-  async digest(options: RangeOptions = {}): Promise<Answer<"getDigest">> {
-    return (await answerTo(this.#http.GET("/v1/digest", readingMany(options)), options.signal)).data;
+  async digest(options: ScopeOptions = {}): Promise<Answer<"getDigest">> {
+    return (await answerTo(this.#http.GET("/v1/digest", readingRanges(options)), options.signal)).data;
   }
 
   /** The replica's clock maps, each as the tags of its heads. */

@@ -58,8 +58,13 @@ export interface ReadOptions extends PartialOptions {
 
 /** For a call that reads many records. */
 export interface RangeOptions extends ReadOptions {
-  /** Cover only the ranges that the user may read. Without this, a call that reaches beyond them gets 403. */
+  /** Cover only the ranges that the user may read and the replica holds. Without this, a wider call gets 403 or 421. */
   within?: "scope";
+}
+
+export interface ScopeOptions extends RangeOptions {
+  /** Cover only these ranges, such as `"defects/D020..D039"`, so that replicas with different scopes can be compared. */
+  scope?: [string, ...string[]];
 }
 
 export interface SaveOptions extends PartialOptions {

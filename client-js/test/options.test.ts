@@ -89,7 +89,7 @@ function everyCall(replica: Tideline): Promise<unknown>[] {
     notes.deleteIndex("i", write),
     replica.conflicts({ ...many, collection: "notes" }).next(),
     replica.changes({ ...many, collection: "notes", from: "oldest" }).next(),
-    replica.export(many).next(),
+    replica.export({ ...many, scope: ["notes"] }).next(),
     replica
       .sync({ scope: ["notes"], checkpoint: "c", live: true, within: "scope", waitFor: "current", timeout: "1s" })
       .next(),
@@ -104,7 +104,8 @@ function everyCall(replica: Tideline): Promise<unknown>[] {
     replica.users.getRole("crew", read),
     replica.users.putRole("crew", { read: [], write: [] }, keyed("u3")),
     replica.users.removeRole("crew", keyed("u4")),
-    ...(["collections", "indexes", "digest"] as const).map((call) => replica[call](many)),
+    replica.digest({ ...many, scope: ["notes"] }),
+    ...(["collections", "indexes"] as const).map((call) => replica[call](many)),
     ...(["backup", "me", "clocks", "status", "fleet"] as const).map((call) => replica[call](read)),
     replica.retire("train-1"),
     replica.acceptLoss({ force: true, without: "train-1" }),

@@ -144,8 +144,8 @@ record Reads(Http http, Wait condition, boolean isWithinScope) {
                 .map(Shown::located);
     }
 
-    Stream<Stored<Json>> export() {
-        return lines(overMany("export"), Map.of("Accept", Download.MARKED_NDJSON))
+    Stream<Stored<Json>> export(List<String> ranges) {
+        return lines(overRanges("export", ranges), Map.of("Accept", Download.MARKED_NDJSON))
                 .map(line -> http.parse(line, Shown.class).located());
     }
 
@@ -156,6 +156,14 @@ record Reads(Http http, Wait condition, boolean isWithinScope) {
     /** For a call that reads many records. */
     Target overMany(String... path) {
         return Target.of(path).with("within", isWithinScope ? "scope" : null);
+    }
+
+    Target overRanges(String path, List<String> ranges) {
+        Target target = overMany(path);
+        for (String range : ranges) {
+            target = target.with("scope", Objects.requireNonNull(range));
+        }
+        return target;
     }
 
     <T> T read(Target target, Class<T> type) {

@@ -94,8 +94,8 @@ public final class Tideline implements AutoCloseable {
     }
 
     /**
-     * A view whose scans, queries, lists, exports and feeds cover only the ranges that the user may read. Without this, one
-     * that reaches beyond them is refused with 403, so that a part is never taken for the whole.
+     * A view whose scans, queries, lists, exports and feeds cover only the ranges that the user may read and the replica
+     * holds. Without this, one that reaches beyond them is refused with 403 or 421, so that a part is never taken for the whole.
      */
     public Tideline withinScope() {
         return new Tideline(new Reads(http, reads.condition(), true), idempotencyKey);
@@ -144,7 +144,12 @@ public final class Tideline implements AutoCloseable {
 
     /** Every record as of one instant. Close the stream. One that is cut short throws, rather than ending. */
     public Stream<Stored<Json>> export() {
-        return reads.export();
+        return export(List.of());
+    }
+
+    /** @param scope the only ranges to export, such as {@code defects/D020..D039}. None means every record */
+    public Stream<Stored<Json>> export(List<String> scope) {
+        return reads.export(scope);
     }
 
     /** The writes that this replica shows after {@code cursor}, or from now on if that is null. See also {@link ChangeFeed#OLDEST}. */
@@ -185,7 +190,12 @@ public final class Tideline implements AutoCloseable {
     }
 
     public Digest digest() {
-        return reads.read(reads.overMany("digest"), Digest.class);
+        return digest(List.of());
+    }
+
+    /** Of only some ranges, so that replicas with different scopes can be compared. */
+    public Digest digest(List<String> scope) {
+        return reads.read(reads.overRanges("digest", scope), Digest.class);
     }
 
     /** The replica's state, links and progress, as {@code /openapi.json} describes them. */

@@ -29,6 +29,11 @@ public abstract sealed class TidelineException extends RuntimeException {
             return status == 412;
         }
 
+        /** The call needs records that this scoped train does not hold. They may well exist, so ask a depot. */
+        public boolean isOutOfScope() {
+            return status == 421;
+        }
+
         /** The same call may succeed later: a wait timed out, the replica is restoring, or its disk is full. */
         public boolean isTemporary() {
             return status == 503 || status == 507;

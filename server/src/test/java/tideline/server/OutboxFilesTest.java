@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tideline.log.outbox.Outbox;
 import tideline.log.outbox.OutboxUnreadableException;
 import tideline.log.outbox.Parcel;
+import tideline.record.range.Scope;
 import tideline.server.backup.BackupHeader;
 import tideline.server.backup.BackupReader;
 import tideline.server.backup.BackupSource;
@@ -95,7 +96,8 @@ class OutboxFilesTest {
                                 List.of(),
                                 List.of(),
                                 new byte[0],
-                                0),
+                                0,
+                                Scope.ALL),
                         source,
                         parcel -> parcel,
                         backup);
@@ -144,7 +146,16 @@ class OutboxFilesTest {
             try (var source =
                     BackupSource.open(train.storage().store(), train.storage().outbox())) {
                 var header = new BackupHeader(
-                        "train-1", 0, new byte[0], source.snapshot().map(), true, List.of(), List.of(), new byte[0], 0);
+                        "train-1",
+                        0,
+                        new byte[0],
+                        source.snapshot().map(),
+                        true,
+                        List.of(),
+                        List.of(),
+                        new byte[0],
+                        0,
+                        Scope.ALL);
                 assertThrows(
                         OutboxUnreadableException.class,
                         () -> BackupWriter.write(header, source, parcel -> parcel, new ByteArrayOutputStream()));

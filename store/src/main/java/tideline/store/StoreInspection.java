@@ -6,6 +6,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.record.range.Scope;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
@@ -20,7 +21,7 @@ import tideline.store.work.SystemHost;
 import tideline.store.work.WorkerPool;
 
 /** What reading the whole of a store showed. No replica may be running on it. */
-public record StoreInspection(ClockMap map, long records) {
+public record StoreInspection(ClockMap map, long records, Scope scope) {
     /**
      * Readies a store for opening, which deletes the tables that it does not list.
      *
@@ -55,7 +56,7 @@ public record StoreInspection(ClockMap map, long records) {
                 records++;
                 progress.accept(1);
             }
-            return new StoreInspection(view.applied(), records);
+            return new StoreInspection(view.applied(), records, view.scope());
         }
     }
 }

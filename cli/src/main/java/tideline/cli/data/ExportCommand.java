@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -30,6 +31,12 @@ public final class ExportCommand extends ReadCommand {
     @Option(names = "--overwrite", description = "Replace FILE if it exists.")
     private boolean overwrite;
 
+    @Option(
+            names = "--scope",
+            paramLabel = "RANGE",
+            description = "Only these records, such as defects/D020..D039; repeatable.")
+    private List<String> scope = List.of();
+
     @Override
     ExitCode read(Tideline replica) throws IOException {
         boolean isPrinted = Destination.isStandardOutput(file);
@@ -45,9 +52,9 @@ public final class ExportCommand extends ReadCommand {
         }
     }
 
-    private static long copy(Tideline replica, Writer lines) throws IOException {
+    private long copy(Tideline replica, Writer lines) throws IOException {
         long copied = 0;
-        try (var records = replica.export();
+        try (var records = replica.export(scope);
                 var progress = ProgressMeter.ofRecords("exporting", ProgressMeter.UNKNOWN)) {
             for (var each = records.iterator(); each.hasNext(); copied++) {
                 lines.write(Json.of(each.next()) + "\n");

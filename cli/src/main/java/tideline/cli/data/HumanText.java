@@ -12,7 +12,7 @@ import tideline.client.Stored;
 import tideline.client.Tag;
 
 /** Figures and records as people read them. */
-final class HumanText {
+public final class HumanText {
     /** Also Unicode's line separators, and the characters that reorder the text after them. */
     private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\x{2028}-\\x{202E}\\x{2066}-\\x{2069}&&[^\\n]]");
 
@@ -21,7 +21,7 @@ final class HumanText {
     private HumanText() {}
 
     /** Ids and values come from anywhere in the fleet, and must not be able to steer the terminal. */
-    static String harmless(String text) {
+    public static String harmless(String text) {
         return CONTROL.matcher(text).replaceAll("\uFFFD");
     }
 

@@ -25,7 +25,8 @@ abstract class ReadCommand extends DataCommand {
 
     @Option(
             names = "--within-scope",
-            description = "Read only the ranges that the user may read, in place of being refused.")
+            description =
+                    "Read only the ranges that the user may read and the replica holds, in place of being refused.")
     private boolean isWithinScope;
 
     @Mixin

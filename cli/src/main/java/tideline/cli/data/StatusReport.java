@@ -25,6 +25,7 @@ final class StatusReport {
         lines.add("%s (%s) is %s%s"
                 .formatted(text(status, "name"), text(status, "role"), text(status, "state"), asOf(status)));
         lines.addAll(warnings(status));
+        lines.addAll(scope(status.path("scope")));
         status.path("waiting_for").forEach(wait -> lines.add(line("held up", text(wait, "message"))));
         if (status.hasNonNull("source")) {
             lines.add(line("writes from", text(status, "source")));
@@ -73,6 +74,24 @@ final class StatusReport {
                 status.path("absent").valueStream().sorted(comparingLong(peer -> -number(peer, "silent_seconds"))),
                 StatusReport::absence));
         return String.join("\n", lines);
+    }
+
+    /** An earlier release's status has no scope. */
+    private static List<String> scope(JsonNode scope) {
+        String held = ranges(scope.path("held"));
+        String wanted = ranges(scope.path("wanted"));
+        var lines = new ArrayList<String>();
+        if (scope.has("held") && !held.equals("*")) {
+            lines.add(line("holds only", held.isEmpty() ? "users and indexes" : held));
+        }
+        if (!wanted.equals(held)) {
+            lines.add(line("is to hold", wanted.equals("*") ? "every record" : wanted));
+        }
+        return lines;
+    }
+
+    private static String ranges(JsonNode list) {
+        return String.join(", ", list.valueStream().map(JsonNode::asText).toList());
     }
 
     private static String asOf(JsonNode status) {

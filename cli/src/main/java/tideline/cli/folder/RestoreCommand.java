@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tideline.cli.data.HumanText;
 import tideline.client.Json;
+import tideline.record.range.Scope;
 import tideline.server.StartupException;
 import tideline.server.backup.BackupReader;
 import tideline.server.offline.Restore;
@@ -32,7 +35,7 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print JSON.")
     private boolean json;
 
-    private record Result(String replica, String data, String taken) {}
+    private record Result(String replica, String data, String taken, List<String> scope) {}
 
     @Override
     public Integer call() throws IOException, StartupException {
@@ -46,12 +49,16 @@ public final class RestoreCommand implements Callable<Integer> {
             result = new Result(
                     replica,
                     data.toString(),
-                    Instant.ofEpochMilli(backup.header().takenMillis()).toString());
+                    Instant.ofEpochMilli(backup.header().takenMillis()).toString(),
+                    backup.header().scope().texts());
         }
         System.out.println(
                 json
                         ? Json.of(result)
                         : "restored %s in %s, as of %s".formatted(result.replica(), result.data(), result.taken()));
+        if (!json && !result.scope().equals(Scope.ALL.texts())) {
+            System.out.println("it holds only the scope " + HumanText.harmless(String.join(", ", result.scope())));
+        }
         return 0;
     }
 }

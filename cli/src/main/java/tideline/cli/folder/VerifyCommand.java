@@ -12,8 +12,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.base.disk.FileTrees;
+import tideline.cli.data.HumanText;
 import tideline.cli.data.ProgressMeter;
 import tideline.client.Json;
+import tideline.record.range.Scope;
 import tideline.server.DataFolder;
 import tideline.server.StartupException;
 import tideline.server.backup.BackupReader;
@@ -34,6 +36,7 @@ public final class VerifyCommand implements Callable<Integer> {
     private boolean json;
 
     private final Map<String, Long> counts = new LinkedHashMap<>();
+    private Scope scope = Scope.ALL;
 
     @Override
     public Integer call() throws IOException, StartupException {
@@ -41,12 +44,18 @@ public final class VerifyCommand implements Callable<Integer> {
         if (json) {
             Map<String, Object> result = new LinkedHashMap<>(Map.of("sound", problems.isEmpty()));
             result.putAll(counts);
+            if (!scope.isAll()) {
+                result.put("scope", scope.texts());
+            }
             result.put("problems", problems);
             System.out.println(Json.of(result));
         } else {
             problems.forEach(System.out::println);
             System.out.println(path + (problems.isEmpty() ? " is sound" : " is damaged"));
             counts.forEach((what, count) -> System.out.printf("  %s: %,d%n", what.replace('_', ' '), count));
+            if (!scope.isAll()) {
+                System.out.println("  holds only: " + HumanText.harmless(scope.toString()));
+            }
         }
         return problems.isEmpty() ? 0 : DAMAGED;
     }
@@ -58,6 +67,7 @@ public final class VerifyCommand implements Callable<Integer> {
             Verification found = Verification.of(folder, log::advance, store::advance);
             counts.put("logged_writes", found.loggedWrites());
             counts.put("flushed_records", found.storedRecords());
+            scope = found.scope();
             return found.problems();
         }
     }
@@ -67,11 +77,12 @@ public final class VerifyCommand implements Callable<Integer> {
         try (InputStream in = input.open();
                 var progress = input.meter("checking")) {
             counts.put("bytes", 0L);
-            new BackupReader(in, bytes -> {
-                        counts.merge("bytes", (long) bytes.length, Long::sum);
-                        progress.advance(bytes.length);
-                    })
-                    .readToEnd();
+            var backup = new BackupReader(in, bytes -> {
+                counts.merge("bytes", (long) bytes.length, Long::sum);
+                progress.advance(bytes.length);
+            });
+            scope = backup.header().scope();
+            backup.readToEnd();
             return List.of();
         } catch (BackupReader.Unsound damage) {
             return List.of(String.valueOf(damage.getMessage()));

@@ -98,6 +98,20 @@ public final class ServeCommand implements Callable<Integer> {
     List<String> neighbours = new ArrayList<>();
 
     /**
+     * Cuts a train's catch-ups, live traffic and disk to its share of the fleet's writes, so that a twentieth of them takes
+     * about a twentieth of the bytes. Off because the train can then answer only for those ranges, and only the operator
+     * knows which records a crew needs. Turn it on where a train's link is slow. See journal/scoped-api.md.
+     */
+    @Option(
+            names = "--scope",
+            split = ",",
+            paramLabel = "RANGE",
+            description =
+                    "A train holds only these records, such as alerts or defects/D020..D039; repeatable (default: all).")
+    @Nullable
+    List<String> scope;
+
+    /**
      * Keeps two fleets that can reach each other from merging their data, a gain that has no figure. Off because only
      * the operator knows the name. Give it to every replica if a test fleet shares a network or a certificate
      * authority with the real one. See journal/off-by-default.md.
@@ -351,7 +365,30 @@ public final class ServeCommand implements Callable<Integer> {
                 new Config.Security(
                         tls, httpTls, tokens, insecure, allowedHosts, allowedOrigins, isolated, httpCertificate()),
                 vmclock == null && Files.exists(Path.of(USUAL_VMCLOCK)) ? Path.of(USUAL_VMCLOCK) : vmclock,
-                Scope.ALL);
+                scope());
+    }
+
+    private Scope scope() {
+        if (scope == null) {
+            return Scope.ALL;
+        }
+        if (role == Role.DEPOT) {
+            throw new ParameterException(command.commandLine(), "--scope is for trains; a depot holds every record");
+        }
+        if (!neighbours.isEmpty()) {
+            throw new ParameterException(
+                    command.commandLine(),
+                    "--scope cannot go with --neighbour, since neighbours serve each other every record");
+        }
+        if (scope.isEmpty()) {
+            throw new ParameterException(command.commandLine(), "--scope needs a range, such as defects/D020..D039");
+        }
+        scope.forEach(text -> parse("--scope", text, range -> Scope.parse(List.of(range))));
+        try {
+            return Scope.parse(scope);
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(command.commandLine(), "--scope: " + e.getMessage(), e);
+        }
     }
 
     private ReplicaSettings settings(@Nullable Address address) {

@@ -8,11 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
+import tideline.server.Config;
 
 class FallbacksTest {
     private final CommandSpec serve = new CommandLine(new ServeCommand()).getCommandSpec();
@@ -45,6 +47,46 @@ class FallbacksTest {
                         "--log-retention=2h",
                         "--insecure=true"),
                 added);
+    }
+
+    @Test
+    void aScopeIsTakenFromEveryFlagAndABadOneIsRefusedWithItsCause() {
+        assertEquals(
+                List.of("alerts", "assets/A1", "defects/D020..D039"),
+                config("--role=train", "--scope=defects/D020..D039,alerts", "--scope=assets/A1")
+                        .scope()
+                        .texts());
+        Map.of(
+                        "--role=depot --scope=alerts",
+                        "is for trains",
+                        "--role=train --scope=alerts --neighbour=a:1",
+                        "--neighbour",
+                        "--role=train --scope=alerts --scope=defects/D9..D1",
+                        "defects/D9..D1: A range's first prefix",
+                        "--role=train --scope=defects/",
+                        "For a whole collection",
+                        "--role=train --scope=_users",
+                        "collection's name",
+                        "--role=train --scope=",
+                        "collection's name",
+                        "--role=train --scope=,",
+                        "needs a range",
+                        "--role=train --scope=a" + ",a".repeat(256),
+                        "at most 256")
+                .forEach((flags, cause) -> {
+                    String refusal = assertThrows(ParameterException.class, () -> config(flags.split(" ")))
+                            .getMessage();
+                    assertTrue(refusal.contains(cause), refusal);
+                });
+    }
+
+    private static Config config(String... flags) {
+        var command = new ServeCommand();
+        new CommandLine(command)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .parseArgs(Stream.concat(Stream.of("--name=a", "--data=d"), Stream.of(flags))
+                        .toArray(String[]::new));
+        return command.config();
     }
 
     @Test

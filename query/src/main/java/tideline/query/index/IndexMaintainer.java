@@ -75,8 +75,7 @@ final class IndexMaintainer {
     /** Goes on from the files of an earlier run, if they are of use. Nothing may be writing to the store yet. */
     void resume(Lineage lineage, Lock replayTurn) {
         if (checkpoint.load() instanceof IndexState state
-                && LogReplay.between(state.map(), store.applied(), log, lineage, replayTurn)
-                        instanceof LogReplay since) {
+                && LogReplay.between(state.map(), store, log, lineage, replayTurn) instanceof LogReplay since) {
             index.resume(state, since);
             hasUnloggedWork = true;
         } else {

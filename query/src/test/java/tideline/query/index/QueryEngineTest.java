@@ -62,6 +62,7 @@ import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.record.range.Scope;
 import tideline.store.RocksStore;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
@@ -246,7 +247,8 @@ class QueryEngineTest {
                 note.accept(runs);
                 return runs;
             };
-            assertTrue(new LogReplay(log, saved, log.extent().end(), host.newLock()).run(sift, 500_000, note));
+            assertTrue(
+                    new LogReplay(log, Scope.ALL, saved, log.extent().end(), host.newLock()).run(sift, 500_000, note));
             assertTrue(Collections.max(held) < 1_000_000, held::toString);
         }
 
@@ -260,7 +262,7 @@ class QueryEngineTest {
                 hadTurn.add(turn.isHeldByCurrentThread());
                 return runs;
             };
-            assertTrue(new LogReplay(log, saved, log.extent().end(), turn).run(sift, 500_000, _ -> {}));
+            assertTrue(new LogReplay(log, Scope.ALL, saved, log.extent().end(), turn).run(sift, 500_000, _ -> {}));
             assertEquals(Set.of(true), hadTurn);
             assertFalse(turn.isLocked());
         }

@@ -12,8 +12,8 @@ import tideline.record.Key;
 public final class Scope {
     public static final int MAX_RANGES = 256;
 
-    /** A scope travels in greetings, health reports and errors. */
-    public static final int MAX_TEXT_BYTES = 16 << 10;
+    /** A scope travels in the headers of answers, of which some clients take only 16 KB. */
+    public static final int MAX_TEXT_BYTES = 8 << 10;
 
     private static final RangeSet IN_EVERY_SCOPE =
             RangeSet.of(List.of(RecordRange.ofCollection(Key.USERS), RecordRange.ofCollection(Key.INDEXES)));

@@ -35,6 +35,7 @@ import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.ReadScheduler;
 import tideline.server.api.call.Route;
+import tideline.server.api.call.ScopeCheck;
 import tideline.server.api.feeds.ChangeFeeds;
 import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.json.JsonOutput;
@@ -119,7 +120,7 @@ public final class HttpApi implements Handler {
                 Route.of("DELETE /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.DELETE, call)),
                 Route.of("POST /v1/batch?merge&" + WAIT, WRITE, writes::batch),
                 Route.of("GET /v1/records/*?prefix&after&limit&" + WITHIN, READ, reads::scan),
-                Route.of("GET /v1/export?" + WITHIN, READ, reads::export),
+                Route.of("GET /v1/export?scope&" + WITHIN, READ, reads::export),
                 Route.of("POST /v1/sync?within&wait_for&timeout", READ, syncs::sync),
                 Route.of("GET /v1/conflicts?collection&after&limit&" + WITHIN, READ, queries::conflicts),
                 Route.of("POST /v1/query?" + WITHIN, READ, queries::query),
@@ -127,11 +128,11 @@ public final class HttpApi implements Handler {
                 Route.of(
                         "GET /v1/indexes?" + WITHIN,
                         READ,
-                        whenRestored(call -> indexes.list(call.readable(RangeSet.ALL)))),
+                        whenRestored(call -> indexes.list(call.permitted(RangeSet.ALL)))),
                 Route.of("PUT /v1/indexes/*/*?" + WAIT, ADMIN, indexes::put),
                 Route.of("DELETE /v1/indexes/*/*?" + WAIT, ADMIN, indexes::delete),
                 Route.of("GET /v1/collections?" + WITHIN, READ, reads::collections),
-                Route.of("GET /v1/digest?" + WITHIN, READ, reads::digest),
+                Route.of("GET /v1/digest?scope&" + WITHIN, READ, reads::digest),
                 Route.of("GET /v1/changes?collection&from&ticket&" + WITHIN, READ, afterWaiting(changeFeeds::follow)),
                 Route.of(
                         "POST /v1/tickets",
@@ -173,7 +174,8 @@ public final class HttpApi implements Handler {
         Route route = route(request.method().equals("HEAD") ? "GET" : request.method(), target.path());
         var authorisation =
                 new Authorisation(new Identification(tokens, users, request, route.ticketIn(target)), route.access());
-        var call = new Call(request, target, authorisation);
+        var call = new Call(
+                request, target, authorisation, new ScopeCheck(replica.storage().store(), authorisation));
         if (route.access() == PUBLIC) {
             request.markPublic();
         } else {
@@ -194,8 +196,10 @@ public final class HttpApi implements Handler {
         if (isConditional && response.status() == 200 && ReadConditions.unmet(request, null) instanceof Problem unmet) {
             throw unmet;
         }
-        if (route.access() == READ && call.isWithinScope()) {
+        if (route.access() == READ && call.choosesRanges()) {
             response = response.header(ScopeHeader.NAME, ScopeHeader.valueOf(authorisation.beingRead()));
+        } else if (call.scope().hasWrittenOutside()) {
+            response = response.header(ScopeHeader.NAME, ScopeHeader.OUTSIDE);
         }
         // A write has been saved by now, and a 401 would say that it had not.
         if (route.isRead() && route.access() != PUBLIC) {
@@ -209,7 +213,7 @@ public final class HttpApi implements Handler {
     public Response explain(Problem problem) {
         metrics.countAnswer(problem.status());
         Response response = JsonOutput.object(problem.status(), json -> {
-            json.writeStringField("type", "about:blank");
+            json.writeStringField("type", problem.status() == Problem.OUT_OF_SCOPE ? "out-of-scope" : "about:blank");
             json.writeStringField(
                     "title", HttpResponseStatus.valueOf(problem.status()).reasonPhrase());
             json.writeNumberField("status", problem.status());

@@ -8,6 +8,7 @@ import tideline.base.bytes.FieldWriter;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.log.UnknownFormatException;
+import tideline.record.range.Scope;
 import tideline.sync.commit.IdempotencyRecord;
 
 /**
@@ -20,6 +21,7 @@ import tideline.sync.commit.IdempotencyRecord;
  * @param idempotencyRecords of the latest keyed requests whose writes it holds
  * @param signedMaps a train's file of them, by which it can prove other writers' writes; or empty
  * @param featureLevel the highest that the replica knew its fleet to have reached
+ * @param scope the records that its snapshot has
  */
 public record BackupHeader(
         String replica,
@@ -30,15 +32,19 @@ public record BackupHeader(
         List<byte[]> revocations,
         List<IdempotencyRecord> idempotencyRecords,
         byte[] signedMaps,
-        int featureLevel) {
+        int featureLevel,
+        Scope scope) {
     private static final int VERSION = 3;
 
     /** Of the releases that had no outbox. */
     private static final int WITHOUT_PARCELS = 2;
 
+    /** Of a scoped replica. A release that knows no scopes must refuse it, or it would restore a part as the whole. */
+    private static final int WITH_SCOPE = 5;
+
     byte[] toBytes() {
         ByteWriter out = new ByteWriter()
-                .oneByte(hasParcels ? VERSION : WITHOUT_PARCELS)
+                .oneByte(!scope.isAll() ? WITH_SCOPE : hasParcels ? VERSION : WITHOUT_PARCELS)
                 .string(replica)
                 .signedLong(takenMillis)
                 .sized(metadata);
@@ -47,14 +53,15 @@ public record BackupHeader(
                 .values(1, revocations, (list, to) -> to.sized(list))
                 .values(2, idempotencyRecords, (idempotencyRecord, to) -> to.sized(idempotencyRecord.toBytes()))
                 .bytes(3, signedMaps)
-                .number(4, featureLevel);
+                .number(4, featureLevel)
+                .values(5, scope.isAll() ? List.<Scope>of() : List.of(scope), Scope::writeTo);
         return out.toBytes();
     }
 
     static BackupHeader readFrom(ByteReader in) {
         int version = in.oneByte();
-        if (version != VERSION && version != WITHOUT_PARCELS) {
-            throw new UnknownFormatException("the backup", version, VERSION);
+        if (version != VERSION && version != WITHOUT_PARCELS && version != WITH_SCOPE) {
+            throw new UnknownFormatException("the backup", version, WITH_SCOPE);
         }
         String replica = Clock.readWriter(in);
         long takenMillis = in.signedLong();
@@ -66,11 +73,12 @@ public record BackupHeader(
                 takenMillis,
                 metadata,
                 map,
-                version == VERSION,
+                version != WITHOUT_PARCELS,
                 fields.values(1, Integer.MAX_VALUE, ByteReader::sized),
                 fields.values(
                         2, Integer.MAX_VALUE, idempotencyRecord -> IdempotencyRecord.parse(idempotencyRecord.sized())),
                 fields.bytes(3),
-                (int) fields.numberUpTo(4, Integer.MAX_VALUE));
+                (int) fields.numberUpTo(4, Integer.MAX_VALUE),
+                fields.values(5, 1, Scope::readFrom).stream().findFirst().orElse(Scope.ALL));
     }
 }

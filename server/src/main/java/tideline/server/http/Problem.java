@@ -6,6 +6,9 @@ import tideline.base.budget.Limit;
 
 /** Why a request was not served, in words that tell the client what to do about it. */
 public final class Problem extends RuntimeException {
+    /** For a request that needs records outside the replica's scope. */
+    public static final int OUT_OF_SCOPE = 421;
+
     private static final long serialVersionUID = 1;
     private static final int MAX_QUOTED_CHARS = 80;
 

@@ -13,6 +13,7 @@ import tideline.log.LogLimits;
 import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
 import tideline.record.block.Blocks;
+import tideline.record.range.Scope;
 import tideline.server.DataFolder;
 import tideline.server.StartupException;
 import tideline.server.backup.BackupReader;
@@ -71,7 +72,7 @@ public final class Restore {
         }
         try (Log log = Log.open(disk, lineage, LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE));
                 RocksStore store = RocksStore.open(folder.store(), lineage);
-                SnapshotInstaller installer = store.stageSnapshot()) {
+                SnapshotInstaller installer = stageWithin(backup.header().scope(), store)) {
             installer.begin(backup.header().map());
             while (backup.nextChunk() instanceof byte[] chunk) {
                 installer.add(chunk);
@@ -83,6 +84,13 @@ public final class Restore {
             SignedMapFile.restore(new FileDisk(folder.outbox()), backup.header().signedMaps());
             RestoredLevel.leaveIn(disk, backup.header().featureLevel());
         }
+    }
+
+    private static SnapshotInstaller stageWithin(Scope scope, RocksStore store) {
+        if (!scope.isAll()) {
+            store.restrictTo(scope);
+        }
+        return store.stageSnapshot();
     }
 
     private static void restoreParcels(

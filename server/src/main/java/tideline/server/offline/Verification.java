@@ -18,6 +18,7 @@ import tideline.log.LogDamagedException;
 import tideline.log.LogInspection;
 import tideline.log.outbox.Outbox;
 import tideline.log.outbox.OutboxUnreadableException;
+import tideline.record.range.Scope;
 import tideline.server.DataFolder;
 import tideline.server.disk.Quarantine;
 import tideline.store.StoreInspection;
@@ -30,7 +31,7 @@ import tideline.sync.metadata.ReplicaMetadata;
  *
  * @param storedRecords as last flushed; the log may hold more
  */
-public record Verification(long loggedWrites, long storedRecords, List<String> problems) {
+public record Verification(long loggedWrites, long storedRecords, Scope scope, List<String> problems) {
     /** Progress is told the log's bytes, and then the store's records. */
     public static Verification of(DataFolder folder, LongConsumer logProgress, LongConsumer storeProgress)
             throws IOException {
@@ -67,6 +68,7 @@ public record Verification(long loggedWrites, long storedRecords, List<String> p
         return new Verification(
                 log == null ? 0 : log.extent().end() - log.extent().start(),
                 store == null ? 0 : store.records(),
+                store == null ? Scope.ALL : store.scope(),
                 problems);
     }
 

@@ -8,7 +8,7 @@ export const isQuerying = () => byId("query").open;
 /** A page in the form of a scan's, and a note on how it was found. */
 export async function queryPage(collection, bookmark, limit) {
   const rest = JSON.stringify({ collection, sort: sort(), bookmark, limit });
-  const page = await postExactly("v1/query", `{"selector":${selector()},${rest.slice(1)}`);
+  const page = await postExactly("v1/query?within=scope", `{"selector":${selector()},${rest.slice(1)}`);
   const note = page.index ? `Found with the index ${page.index}.` : "No index fits, so the collection was scanned.";
   return { records: page.records, next: page.bookmark, note };
 }

@@ -50,7 +50,7 @@ const nothingFound = () => (conflictsOnly ? "No record has a conflict." : "No re
 
 async function fetchPage(after) {
   if (conflictsOnly) {
-    const page = await getExactly("v1/conflicts", { after, limit: PAGE_RECORDS });
+    const page = await getExactly("v1/conflicts", { after, limit: PAGE_RECORDS, within: "scope" });
     return { ...page, records: page.records.filter(conflictCount) };
   }
 
@@ -58,12 +58,12 @@ async function fetchPage(after) {
   if (!collection) return { records: [] };
   const page = isQuerying()
     ? await queryPage(collection, after, PAGE_RECORDS)
-    : await getExactly(`v1/records/${collection}`, { prefix: byId("prefix").value, after, limit: PAGE_RECORDS });
+    : await getExactly(`v1/records/${collection}`, { prefix: byId("prefix").value, after, limit: PAGE_RECORDS, within: "scope" });
   return { ...page, records: page.records.map((record) => ({ ...record, collection })) };
 }
 
 async function chosenCollection() {
-  const { collections } = await get("v1/collections");
+  const { collections } = await get("v1/collections", { within: "scope" });
   const menu = byId("collection");
   const chosen = menu.value;
   menu.replaceChildren(...collections.map((name) => element("option", { selected: name === chosen }, name)));

@@ -23,7 +23,7 @@ export function showStatus(status) {
   document.title = `${status.name}: ${status.state}`;
   byId("name").textContent = status.name;
   byId("role").textContent = `${status.role} · ${status.version}`;
-  showSummary(tone, title, [meaning, asOf(status), source(status)].join(" "), warnings(status));
+  showSummary(tone, title, [meaning, scope(status), asOf(status), source(status)].join(" "), warnings(status));
 
   showTransfer("receiving", "To receive", {
     writes: largest(links, "missing_writes"),
@@ -53,6 +53,12 @@ function showSummary(tone, title, meaning, problems) {
   if (byId("state").textContent !== title) byId("state").textContent = title;
   byId("state-meaning").textContent = meaning;
   byId("warnings").replaceChildren(...problems.map((problem) => element("p", { className: "problem" }, problem)));
+}
+
+function scope({ scope: { held, wanted } }) {
+  if (held.includes("*")) return "";
+  const fetching = wanted.includes("*") ? "every record" : wanted.join(", ");
+  return `It holds only ${held.join(", ") || "the users and indexes"}${String(held) === String(wanted) ? "" : `, and is to hold ${fetching}`}.`;
 }
 
 function asOf({ current_as_of_millis: millis }) {

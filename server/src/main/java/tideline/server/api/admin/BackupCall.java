@@ -54,7 +54,8 @@ public final class BackupCall {
                                 revocations.get(),
                                 idempotencyRecords,
                                 proofs.signedMaps(map),
-                                FeatureLevel.reached(storage.outbox().root())),
+                                FeatureLevel.reached(storage.outbox().root()),
+                                storage.store().scope()),
                         source,
                         proofs::toBackUp,
                         out);

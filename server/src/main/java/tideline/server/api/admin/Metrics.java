@@ -73,9 +73,15 @@ public final class Metrics {
     }
 
     Response render(
-            ReplicaStatus status, @Nullable FleetView fleet, Map<String, ReplicaHealth> fleetHealth, long usableBytes) {
+            ReplicaStatus status,
+            ScopeStatus scope,
+            @Nullable FleetView fleet,
+            Map<String, ReplicaHealth> fleetHealth,
+            long usableBytes) {
         var out = new Scrape();
         health(status, out);
+        out.gauge("scoped", "1 if it holds only some ranges of records.", scope.isPartial() ? 1 : 0);
+        out.gauge("scope_changing", "1 until it holds all of the ranges that it wants.", scope.isChanging() ? 1 : 0);
         out.gauge("disk_usable_bytes", "Room left on the data folder's disk.", usableBytes);
         scrub(status.scrub(), out);
         traffic(status, out);

@@ -21,6 +21,9 @@ public record StatusCalls(BlockingReplica replica, Metrics metrics) {
         Metrics.Vitals vitals = metrics.vitals();
         Response answer = JsonOutput.object(200, json -> {
             JsonOutput.writeMembers(json, status);
+            json.writeObjectFieldStart("scope");
+            JsonOutput.writeMembers(json, ScopeStatus.of(replica.storage().store()));
+            json.writeEndObject();
             json.writeStringField("version", ReleaseVersion.CURRENT);
             json.writeStringField("network_warning", vitals.networkWarning());
             json.writeNumberField("revoked_certificates", vitals.revokedCertificates());
@@ -57,6 +60,7 @@ public record StatusCalls(BlockingReplica replica, Metrics metrics) {
     public Response prometheus() throws IOException {
         return metrics.render(
                 replica.status(),
+                ScopeStatus.of(replica.storage().store()),
                 replica.fleetView().orElse(null),
                 replica.fleetHealth(),
                 replica.storage().disk().usableBytes());

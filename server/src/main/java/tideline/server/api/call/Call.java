@@ -14,6 +14,7 @@ import tideline.record.Key;
 import tideline.record.Precondition;
 import tideline.record.range.RangeSet;
 import tideline.record.range.RecordRange;
+import tideline.record.range.Scope;
 import tideline.server.api.auth.Authorisation;
 import tideline.server.api.json.InputChecks;
 import tideline.server.http.Request;
@@ -21,7 +22,7 @@ import tideline.server.http.RequestTarget;
 import tideline.server.text.Units;
 
 /** A request that has found its route, with its parameters. One that is given empty counts as left out. */
-public record Call(Request request, RequestTarget target, Authorisation authorisation) {
+public record Call(Request request, RequestTarget target, Authorisation authorisation, ScopeCheck scope) {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
     private static final int DEFAULT_LIMIT = 100;
@@ -40,10 +41,11 @@ public record Call(Request request, RequestTarget target, Authorisation authoris
         return InputChecks.collection(target.path().get(2));
     }
 
-    /** For routes under /v1/records/{collection}. It is refused unless the caller may read that record. */
+    /** For routes under /v1/records/{collection}. It is refused unless the caller may read that record, and the replica holds it. */
     public Key readableKey() {
         Key key = InputChecks.key(target.path().get(2), target.path().get(3));
         authorisation.requireReadable(key);
+        scope.require(key);
         return key;
     }
 
@@ -57,7 +59,7 @@ public record Call(Request request, RequestTarget target, Authorisation authoris
 
     /**
      * The ranges to which a read of many records must be held. It is refused if it wants any that the caller may not read,
-     * unless it says {@code within=scope}.
+     * or that the replica does not hold, unless it says {@code within=scope}.
      */
     public RangeSet readable(RangeSet wanted) {
         return readable(wanted, _ -> false);
@@ -65,11 +67,41 @@ public record Call(Request request, RequestTarget target, Authorisation authoris
 
     /** @param staysWithin whether the read would by itself find nothing outside some ranges */
     public RangeSet readable(RangeSet wanted, Predicate<RangeSet> staysWithin) {
+        RangeSet covered =
+                scope.narrow(allowedPart(wanted, staysWithin), part -> isWithinScope() || staysWithin.test(part));
+        authorisation.requireReadable(covered);
+        return covered;
+    }
+
+    /** As {@link #readable}, but by the caller's rights alone. */
+    public RangeSet permitted(RangeSet wanted) {
+        RangeSet allowed = allowedPart(wanted, _ -> false);
+        authorisation.requireReadable(allowed);
+        return allowed;
+    }
+
+    private RangeSet allowedPart(RangeSet wanted, Predicate<RangeSet> staysWithin) {
         RangeSet allowed = authorisation.caller().rights().readable().intersect(wanted);
         boolean isNarrowed =
                 isWithinScope() || (!allowed.isEmpty() && !allowed.equals(wanted) && staysWithin.test(allowed));
-        authorisation.requireReadable(isNarrowed ? allowed : wanted);
+        if (!isNarrowed && !allowed.equals(wanted)) {
+            authorisation.requireReadable(wanted);
+        }
         return allowed;
+    }
+
+    /** Those that the parameter {@code scope} gives, or else all. */
+    public RangeSet askedRanges() {
+        try {
+            return Scope.parse(target.query().getOrDefault("scope", List.of())).chosen();
+        } catch (IllegalArgumentException e) {
+            throw badRequest("The parameter 'scope' is wrong. " + e.getMessage());
+        }
+    }
+
+    /** Whether its answer may cover fewer ranges than its path names. */
+    public boolean choosesRanges() {
+        return isWithinScope() || target.query().containsKey("scope");
     }
 
     /** @param collection null for all */

@@ -35,7 +35,7 @@ record ChangeWriter(Lineage lineage, RangeSet ranges, OutputStream out) {
             for (Block block : blocks) {
                 DecodedBlock decoded = block.decoded();
                 int first = Math.clamp(place.passed().position() - blockStart, 0, decoded.size());
-                blockStart += decoded.size();
+                blockStart += block.writeCount();
                 for (int row = first; row < decoded.size(); row++) {
                     Write write = decoded.write(row);
                     place.passed().add(write, block);
@@ -48,6 +48,7 @@ record ChangeWriter(Lineage lineage, RangeSet ranges, OutputStream out) {
                         return;
                     }
                 }
+                place.passed().passEmptyPositions(block, blockStart);
                 if (System.nanoTime() - startNanos > SLICE_NANOS) {
                     break;
                 }

@@ -125,6 +125,15 @@ final class LogPrefix {
         }
     }
 
+    /** Moves to the end of a block whose rows have been added. A sparse one has fewer rows than positions. */
+    void passEmptyPositions(Block block, long end) {
+        if (position < end) {
+            heads.add(block.ranges());
+            ownHeads.keySet().removeIf(earlier -> !heads.isHead(earlier));
+            position = end;
+        }
+    }
+
     /** Leaves out what has been cut from the log, since whoever checks the fingerprint cannot read that. */
     void forgetUpTo(ClockMap oldestNow) {
         if (!ownHeads.isEmpty() && !oldestNow.equals(oldest)) {
@@ -146,10 +155,10 @@ final class LogPrefix {
             return;
         }
         DecodedBlock decoded = block.decoded();
-        for (; position < end; position++) {
-            int row = (int) (position - start);
+        for (int row = (int) (position - start); row < Math.min(end - start, decoded.size()); row++) {
             heads.add(decoded.clock(row), decoded.tick(row), block.ranges().openings());
         }
+        position = end;
     }
 
     private void readOwnHeads(Log log, LogExtent extent) {

@@ -6,9 +6,12 @@ import static java.util.stream.Collectors.joining;
 import java.net.URLEncoder;
 import tideline.record.range.RangeSet;
 
-/** The header in which an answer to {@code within=scope} names the ranges that it covers. */
+/** The header in which a narrowed answer names the ranges that it covers, and a 421 those of the replica's scope. */
 public final class ScopeHeader {
     public static final String NAME = "Tideline-Scope";
+
+    /** Its value in the answer to a write that was saved outside the replica's scope. */
+    public static final String OUTSIDE = "outside";
 
     private ScopeHeader() {}
 

@@ -60,7 +60,9 @@ public final class SyncCall {
         Request request = call.request();
         SyncRequest wanted = SyncRequest.parse(request.body(Limit.SYNC_BYTES.max(), Limit.SYNC_BYTES.explanation()));
         request.releaseBody();
-        RangeSet ranges = call.readable(wanted.scope());
+        RangeSet ranges = call.permitted(wanted.scope());
+        // A copy that was narrowed to each replica's scope would change as its client moved between them.
+        call.scope().require(ranges);
         request.join(syncs);
         ReplicaState state = reads.awaitCondition(call);
         if (state == ReplicaState.RESTORING) {

@@ -116,7 +116,7 @@ public final class RecordReads {
     }
 
     public Response export(Call call) throws IOException {
-        RangeSet ranges = call.readable(RangeSet.ALL);
+        RangeSet ranges = call.readable(call.askedRanges());
         ReplicaState state = awaitRestored(call);
         boolean marksEnd = MARKED_NDJSON.equals(call.request().header("Accept"));
         HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", marksEnd ? MARKED_NDJSON : NDJSON);
@@ -153,7 +153,7 @@ public final class RecordReads {
 
     /** The SHA-256 of the export, so that anybody can check it. */
     public Response digest(Call call) throws IOException {
-        RangeSet ranges = call.readable(RangeSet.ALL);
+        RangeSet ranges = call.readable(call.askedRanges());
         ReplicaState state = awaitCondition(call);
         Reading reading = asObject((view, json) -> {
             MessageDigest digest = Checksums.sha256();

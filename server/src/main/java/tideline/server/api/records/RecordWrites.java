@@ -159,7 +159,10 @@ public final class RecordWrites {
             return List.of();
         }
         rights.require(edits, call);
-        return repeats.saveOnce(call, signed(asked, call), identity -> commit(signed(edits, call), identity, call));
+        List<Tag> tags =
+                repeats.saveOnce(call, signed(asked, call), identity -> commit(signed(edits, call), identity, call));
+        call.scope().noteSaved(edits);
+        return tags;
     }
 
     /** A salvaged line keeps the user of its original. */
@@ -171,6 +174,8 @@ public final class RecordWrites {
     }
 
     private List<Tag> commit(List<Edit> edits, @Nullable String identity, Call call) throws IOException {
+        // Only now, since the copy of a request that was saved under an earlier scope must get its first answer.
+        call.scope().requireWritable(edits);
         preconditions.admit(edits, call.request());
         rights.requireStill(edits, call);
         ReplicaState state = replica.state();

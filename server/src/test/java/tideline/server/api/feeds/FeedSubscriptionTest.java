@@ -28,6 +28,7 @@ import tideline.server.api.auth.Caller;
 import tideline.server.api.auth.Tokens.Access;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
+import tideline.server.api.call.ScopeCheck;
 import tideline.server.http.BodyBudget;
 import tideline.server.http.Handler;
 import tideline.server.http.HttpService;
@@ -50,6 +51,7 @@ class FeedSubscriptionTest implements Handler {
     private final AtomicInteger looksAtTheStore = new AtomicInteger();
     private volatile ClockMap onlyInTheStore = ClockMap.EMPTY;
     private ChangeFeeds feeds;
+    private Store store;
 
     @Test
     void aWriteIsNotFedWhileItsWriterMayHaveReadASnapshotThatTheFeedHasNotToldOf(@TempDir Path dir) throws Exception {
@@ -57,6 +59,7 @@ class FeedSubscriptionTest implements Handler {
                 var client = new Socket()) {
             depot.storage().lineage().add(new Clock(OF_A_SNAPSHOT.clock(), "train-1", List.of()));
             var replica = new BlockingReplica(null, null, withHeldStore(depot.storage()), null);
+            store = depot.storage().store();
             feeds = new ChangeFeeds(
                     replica,
                     "depot-1",
@@ -89,8 +92,8 @@ class FeedSubscriptionTest implements Handler {
 
     @Override
     public Response handle(Request request) {
-        return feeds.follow(new Call(
-                request, request.target(), new Authorisation(() -> Caller.anonymous(Access.READ), Access.READ)));
+        var authorisation = new Authorisation(() -> Caller.anonymous(Access.READ), Access.READ);
+        return feeds.follow(new Call(request, request.target(), authorisation, new ScopeCheck(store, authorisation)));
     }
 
     @Override

@@ -65,6 +65,7 @@ class EveryRouteTest {
             Map.entry("{name}", List.of("secret-agent", "ann")),
             Map.entry("{token}", List.of("0123456789abcdef")),
             Map.entry("within", List.of("", "scope")),
+            Map.entry("scope", List.of("", "*", "defects", "defects/D02", "defects/D019..D040", "secret-pay")),
             Map.entry(
                     "collection",
                     Stream.concat(Stream.of(""), COLLECTIONS.stream()).toList()),

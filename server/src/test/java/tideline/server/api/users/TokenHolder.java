@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import tideline.record.range.Scope;
 import tideline.server.Config.Security;
 import tideline.server.TestServer;
 import tideline.server.TestServer.Answer;
@@ -18,9 +19,14 @@ record TokenHolder(TestServer replica, String token) {
 
     /** Starts a replica that takes the two tokens above. */
     static TestServer start(Path dir, String name, String... peers) throws Exception {
+        return start(dir, name, Scope.ALL, peers);
+    }
+
+    static TestServer start(Path dir, String name, Scope scope, String... peers) throws Exception {
         Path tokens = Files.write(dir.resolve(name + ".tokens"), List.of("admin " + ADMIN, "write " + WRITER));
         Role role = name.startsWith("depot") ? Role.DEPOT : Role.TRAIN;
-        return new TestServer(TestServer.config(dir, name, role, new Security(null, false, tokens, false), peers));
+        return new TestServer(TestServer.config(dir, name, role, new Security(null, false, tokens, false), peers)
+                .withScope(scope));
     }
 
     static TokenHolder adminOf(TestServer replica) {
