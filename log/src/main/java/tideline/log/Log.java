@@ -199,6 +199,11 @@ public final class Log implements AutoCloseable {
         return new Checkpoint(head.start(), head.checkpoint());
     }
 
+    /** The write at a position was logged no later than this, to within a segment. Does no IO. */
+    public long arrivalMillisAt(long position) {
+        return catalog.index().holding(position).arrivalTimes().lastMillis();
+    }
+
     /** Roughly, since it counts whole segments. The newest writes may be far larger than the log's mean. Does no IO. */
     public double bytesPerWriteFrom(long position) {
         return catalog.index().bytesPerWriteFrom(position);

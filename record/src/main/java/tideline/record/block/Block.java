@@ -84,6 +84,11 @@ public final class Block {
         return block;
     }
 
+    /** As {@link #parseFromPeer}. A scoped replica takes sparse blocks too, and only from depots, whose clocks it trusts. */
+    public static Block parseFromPeer(byte[] bytes, boolean isScoped) {
+        return isScoped ? parse(bytes) : parseFromPeer(bytes);
+    }
+
     static Block encode(DecodedBlock decoded) {
         return encode(decoded, decoded.highestStamp());
     }

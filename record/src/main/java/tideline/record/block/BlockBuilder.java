@@ -28,7 +28,7 @@ final class BlockBuilder {
     private static final int FULL_TEXT_BYTES = 6 << 20;
 
     /** A third of the most that a reader takes, since a character of a name may take three bytes. */
-    private static final int FULL_RAW_BYTES = Block.MAX_BYTES / 3;
+    static final int FULL_RAW_BYTES = Block.MAX_BYTES / 3;
 
     /** A reader takes some 200 bytes for each distinct name, so a block of half a million would take 100 MB. */
     private static final int FULL_DISTINCT_NAMES = 1 << 15;

@@ -16,10 +16,12 @@ import tideline.clock.TickRanges;
 public final class Excerpt {
     private final DecodedBlock rows;
     private final long highestStamp;
+    private final long rawBytes;
 
     private Excerpt(DecodedBlock rows, long highestStamp) {
         this.rows = rows;
         this.highestStamp = highestStamp;
+        this.rawBytes = rows.rawBytes();
     }
 
     /**
@@ -49,6 +51,12 @@ public final class Excerpt {
         return blocks;
     }
 
+    /** By their sizes alone. */
+    public static boolean mayFitOneBlock(List<Excerpt> excerpts) {
+        return excerpts.stream().mapToLong(Excerpt::rowCount).sum() <= Block.MAX_WRITES
+                && excerpts.stream().mapToLong(Excerpt::rawBytes).sum() <= BlockBuilder.FULL_RAW_BYTES;
+    }
+
     /** A sparse block with other ranges, which end where its own do. None if they are empty. */
     static List<Block> cut(Block sparse, TickRanges ranges) {
         if (ranges.size() == 0 || ranges.equals(sparse.ranges())) {
@@ -66,7 +74,7 @@ public final class Excerpt {
 
     /** As {@link Block#rawBytes}. */
     public long rawBytes() {
-        return rows.rawBytes();
+        return rawBytes;
     }
 
     public TickRanges ranges() {

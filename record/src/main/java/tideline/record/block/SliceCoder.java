@@ -45,6 +45,11 @@ public final class SliceCoder {
         return withChecksum(out);
     }
 
+    /** See {@link #restore(byte[])}. */
+    public List<byte[]> restore(List<byte[]> sent) {
+        return sent.stream().map(this::restore).toList();
+    }
+
     /**
      * The bytes of the block, which has yet to be parsed and verified.
      *

@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,11 +33,13 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.range.RangeSet;
+import tideline.record.range.RecordRange;
 
 class SparseBlockTest {
     private static final List<RangeSet> SCOPES = List.of(
             RangeSet.parse(List.of("d_2")),
-            RangeSet.parse(List.of("assets/0..4", "assets/9", "assets/A00..A01", "d_2/é/")),
+            RangeSet.parse(List.of(
+                    "assets/0..4", "assets/9", "assets/A000000000..A000000003", "assets/A00001..A0001", "d_2/é/")),
             RangeSet.parse(List.of("nothing")),
             RangeSet.ALL);
 
@@ -93,6 +97,29 @@ class SparseBlockTest {
                     ? log.get(i)
                     : slice(List.of(log.get(i)), SCOPES.get(1)).getFirst();
             assertArrayEquals(sent.bytes(), receiver.restore(sender.abridge(sent)));
+        }
+    }
+
+    @Test
+    void theFilterAgreesWithTheRangesWhereverAnIdAndABoundDiffer() {
+        var random = new Random(1);
+        Supplier<String> ids = () -> "aaaaaaa".substring(random.nextInt(8))
+                + random.ints(random.nextInt(1, 4), 0, 4)
+                        .mapToObj(List.of("\0", "a", "b", "é")::get)
+                        .collect(Collectors.joining());
+        for (int round = 0; round < 200; round++) {
+            RangeSet ranges = RangeSet.of(Stream.generate(() -> RecordRange.ofPrefix("c", ids.get()))
+                    .limit(round % 9)
+                    .toList());
+            List<Write> writes = IntStream.range(2, 200)
+                    .mapToObj(tick -> new Write(
+                            new Tag(7, tick), 1, Op.DELETE, Merge.KEEP, new Key("c", ids.get()), List.of(), List.of()))
+                    .toList();
+            assertEquals(
+                    writes.stream()
+                            .filter(write -> ranges.contains(write.key()))
+                            .toList(),
+                    writesOf(slice(Blocks.encode(writes, new Lineage()), ranges)));
         }
     }
 

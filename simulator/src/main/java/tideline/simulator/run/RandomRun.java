@@ -189,7 +189,8 @@ final class RandomRun {
                 oneOf(0, 0, 45_000),
                 (long) readBytes * oneOf(0, 4, 16),
                 // Not drawn, since the fixed seeds that reach rare milestones would then take other courses.
-                fleet.seed() % 3 == 0 ? 2 : SyncTuning.DEFAULT.largeFleetDepots()));
+                fleet.seed() % 3 == 0 ? 2 : SyncTuning.DEFAULT.largeFleetDepots(),
+                fleet.seed() % 2 == 0 ? new SyncTuning.LongGap(20, 1_000) : SyncTuning.DEFAULT.longGap()));
         fleet.prepareSnapshots(random.nextBoolean());
         if (random.nextBoolean()) {
             fleet.name("railway");

@@ -5,6 +5,7 @@ import java.util.function.BooleanSupplier;
 import tideline.clock.TickRanges;
 import tideline.clock.Verdict;
 import tideline.record.block.Block;
+import tideline.record.block.SliceCoder;
 import tideline.simulator.audit.PeerClaims;
 import tideline.simulator.audit.TappedMessage;
 import tideline.simulator.model.Ledger;
@@ -41,6 +42,7 @@ final class WireTap {
     /** Codecs remember maps in both directions, so this one is put through all that the peer's is. */
     private final Codec peersCodec = new Codec();
 
+    private SliceCoder sentSlices = new SliceCoder();
     private WriteSet requesterHolds = WriteSet.EMPTY;
 
     /** What both held at the verdict, and all that the stream has carried since. Later writes may cross on the way. */
@@ -73,8 +75,12 @@ final class WireTap {
         claims.said(message);
         claims.delays().said(message, fleet.nowMillis());
         switch (message) {
-            case Message.VerdictReply reply -> checkVerdict(reply.verdict());
-            case Message.Writes writes -> writes.blocks().forEach(block -> checkIsMissing(Block.parse(block)));
+            case Message.VerdictReply reply -> {
+                checkVerdict(reply.verdict());
+                sentSlices = new SliceCoder();
+            }
+            case Message.Writes writes ->
+                sentSlices.restore(writes.blocks()).forEach(block -> checkIsMissing(Block.parse(block)));
             case Message.Offer _ ->
                 Violation.unless(
                         !(isOnTrain && isToTrain) || hasEndWithoutDepot,

@@ -106,7 +106,14 @@ public final class CatchUpMethodPolicy implements SnapshotInstallation.Listener 
         return env.nowMillis() < wantedUntilMillis;
     }
 
+    boolean hasAttemptsLeft() {
+        return attempts < MOST_ATTEMPTS;
+    }
+
     String reason() {
+        if (env.isScoped()) {
+            return "after so long a gap, the scope's records take less than its writes";
+        }
         return reason == null ? "it goes on with a transfer that was begun earlier" : reason;
     }
 

@@ -41,7 +41,7 @@ final class CatchUpMethodSwitch {
     /** What must go before the next request, if there is a transfer to begin or to go on with. */
     @Nullable
     Resume resumeFor(long stream) {
-        boolean compacted = isPossible() && (policy.isWanted() || !staged.isEmpty());
+        boolean compacted = isPossible() && (isWanted() || !staged.isEmpty());
         boolean resumes = !staged.isEmpty() && !staged.isComplete();
         return compacted || resumes ? new Resume(stream, staged.progress(), compacted) : null;
     }
@@ -55,7 +55,7 @@ final class CatchUpMethodSwitch {
 
     /** Asks for an estimate if this backlog is too slow. */
     void watch(long stream, WriteReceiver delta) {
-        if (isPossible()) {
+        if (isPossible() && !env.isScoped()) {
             policy.observe(peer.linkBytesPerSecond(), delta);
             if (policy.shouldAsk(delta.missingWrites())) {
                 ask(stream, delta.missingWrites());
@@ -80,6 +80,11 @@ final class CatchUpMethodSwitch {
             staged.shunTail();
         }
         return switches;
+    }
+
+    /** A scoped train measures nothing, and leaves it to the depot, which goes by the length of the gap. */
+    private boolean isWanted() {
+        return env.isScoped() ? policy.hasAttemptsLeft() && !env.isBelowCutoff(heldByPeer.get()) : policy.isWanted();
     }
 
     private void ask(long stream, long missingWrites) {

@@ -10,6 +10,7 @@ import tideline.sync.delta.PeerFrontier;
 import tideline.sync.host.Environment;
 import tideline.sync.retention.LogLeases;
 import tideline.sync.retention.LogMaintenance;
+import tideline.sync.slice.Slicers;
 import tideline.sync.snapshot.SnapshotPool;
 import tideline.sync.snapshot.SnapshotSender;
 import tideline.sync.stream.StreamSender;
@@ -26,6 +27,7 @@ public final class SenderFactory {
     private final LogLeases leases;
     private final LogMaintenance logMaintenance;
     private final LiveBroadcast broadcast;
+    private final Slicers slicers;
     private final SnapshotPool snapshots;
     private final Confirmations confirmations;
     private final UnsettledWrites unsettled;
@@ -36,6 +38,7 @@ public final class SenderFactory {
             LogLeases leases,
             LogMaintenance logMaintenance,
             LiveBroadcast broadcast,
+            Slicers slicers,
             SnapshotPool snapshots,
             Confirmations confirmations,
             UnsettledWrites unsettled) {
@@ -44,6 +47,7 @@ public final class SenderFactory {
         this.leases = leases;
         this.logMaintenance = logMaintenance;
         this.broadcast = broadcast;
+        this.slicers = slicers;
         this.snapshots = snapshots;
         this.confirmations = confirmations;
         this.unsettled = unsettled;
@@ -61,7 +65,16 @@ public final class SenderFactory {
         var outlet = new StreamSender.Outlet(peer, request.stream(), scheduler, leases, custody);
         return switch (need.plan()) {
             case DELTA, TAIL ->
-                new DeltaSender(env, outlet, need, frontier, broadcast, confirmations, unsettled, logMaintenance);
+                new DeltaSender(
+                        env,
+                        outlet,
+                        need,
+                        frontier,
+                        peer.isScoped() ? slicers.open(peer) : null,
+                        broadcast,
+                        confirmations,
+                        unsettled,
+                        logMaintenance);
             case SNAPSHOT -> new SnapshotSender(env, outlet, need, request, hints, snapshots, confirmations);
             case DIVERGED -> null;
         };

@@ -103,7 +103,7 @@ public final class BlockChecks {
             List<Block> blocks = new ArrayList<>();
             long rawBytes = 0;
             for (byte[] bytes : encoded) {
-                Block block = Block.parseFromPeer(bytes);
+                Block block = Block.parseFromPeer(bytes, env.isScoped());
                 rawBytes += block.rawBytes();
                 if (rawBytes > mostRawBytes) {
                     break;

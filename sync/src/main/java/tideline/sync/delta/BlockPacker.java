@@ -45,7 +45,12 @@ public record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, bool
             Unsettled unsettled,
             boolean wasTiny,
             boolean isPartial,
-            long repackedWrites) {}
+            long repackedWrites) {
+        /** For a read that has found no blocks. */
+        static Batch of(LogRead failure) {
+            return new Batch(failure, ClockMap.EMPTY, Unsettled.NONE, false, false, 0);
+        }
+    }
 
     /** A block of which the peer lacks something. Counting what it holds takes a look at each of thousands of clocks. */
     record Needed(Block block, long heldWrites) {
@@ -69,7 +74,7 @@ public record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, bool
             UnsettledWrites unsettledWrites,
             int mostBytes) {
         if (!(read instanceof LogRead.Found(var stored, long next))) {
-            return new Batch(read, ClockMap.EMPTY, Unsettled.NONE, false, false, 0);
+            return Batch.of(read);
         }
         List<Needed> needed = Needed.among(stored, held);
         List<Block> part = needed.isEmpty() ? List.of() : partOf(needed.getFirst(), held, mostBytes);

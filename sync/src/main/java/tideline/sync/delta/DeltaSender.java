@@ -66,6 +66,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     private final PeerWrites peerWrites;
     private final boolean followsBroadcast;
 
+    /** Null unless the peer holds only a scope. */
+    private final @Nullable SliceSource slices;
+
     /** A tail is only staged, and may be thrown away, so confirming it makes no write safe. */
     private final boolean isLoggedByPeer;
 
@@ -99,6 +102,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     private long restUntilMillis = Long.MIN_VALUE;
     private boolean hasBeenLive;
 
+    /** Whether the last slices ended before an unsettled write. */
+    private boolean awaitsSettling;
+
     /** Whether the last read found only what the peer has. That takes none of the link, so the next waits for no turn. */
     private boolean isSkipping;
 
@@ -113,6 +119,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
             Outlet outlet,
             TransferNeed need,
             PeerFrontier frontier,
+            @Nullable SliceSource slices,
             LiveBroadcast broadcast,
             Confirmations confirmations,
             UnsettledWrites unsettledWrites,
@@ -123,6 +130,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         this.unsettledWrites = unsettledWrites;
         this.logMaintenance = logMaintenance;
         this.frontier = frontier;
+        this.slices = slices;
         peerWrites = new PeerWrites(need.held());
         isLoggedByPeer = need.plan() == TransferPlan.DELTA;
         followsBroadcast = peer.kind().followsBroadcast();
@@ -192,7 +200,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         boolean backlog = end - position > env.tuning().liveWrites();
         // A few writes can be many bytes, and the link is filled by bytes.
         boolean isScheduled = backlog
-                || (end - position) * env.log().bytesPerWriteFrom(position)
+                || (end - position) * sentBytesPerWrite(position)
                         > UNSCHEDULED_READS * env.tuning().readBytes();
         if (!isScheduled) {
             leaveQueue(false);
@@ -200,8 +208,10 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         }
         if (position >= end) {
             reportProgress();
-        } else if ((backlog || env.nowMillis() >= restUntilMillis) && (!isScheduled || isSkipping || isAdmitted())) {
-            if ((backlog && !hasBeenLive) || !sendBroadcast()) {
+        } else if (!isResting(backlog) && (!isScheduled || isSkipping || isAdmitted())) {
+            if (slices != null) {
+                readSlices(slices, end, backlog);
+            } else if ((backlog && !hasBeenLive) || !sendBroadcast()) {
                 read(end, backlog);
             }
         }
@@ -209,7 +219,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     @Override
     public @Nullable Tag independentFrom(long logPosition) {
-        return position <= logPosition && frontier.isAtOrBefore(logPosition) ? frontier.uploaded() : null;
+        return slices == null && position <= logPosition && frontier.isAtOrBefore(logPosition)
+                ? frontier.uploaded()
+                : null;
     }
 
     @Override
@@ -260,7 +272,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     @Override
     public long bytesLeft() {
-        return (long) (missingWrites() * env.log().bytesPerWriteFrom(confirmedThrough));
+        return (long) (missingWrites() * sentBytesPerWrite(confirmedThrough));
     }
 
     @Override
@@ -296,9 +308,25 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     public void close() {
         phase = Phase.CLOSED;
         leaveQueue(true);
+        if (slices != null) {
+            slices.close();
+        }
         if (followsBroadcast) {
             broadcast.unfollow(this);
         }
+    }
+
+    private boolean isResting(boolean backlog) {
+        return env.nowMillis() < restUntilMillis && (!backlog || awaitsSettling);
+    }
+
+    private void rest(long millis) {
+        restUntilMillis = env.nowMillis() + millis;
+        env.loop().schedule(millis, this::pump);
+    }
+
+    private double sentBytesPerWrite(long from) {
+        return env.log().bytesPerWriteFrom(from) * (slices == null ? 1 : slices.shareOfBytes());
     }
 
     /** A few writes can be many bytes, and the log's size limit cuts it by bytes. */
@@ -352,16 +380,52 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
                         });
     }
 
-    /** The broadcast's batches if it has this stretch, and otherwise a read of the log, for a lane to run. */
+    private void readSlices(SliceSource source, long end, boolean backlog) {
+        phase = Phase.READING;
+        CausalContext held = peerWrites.lend();
+        SliceSource.Stretches log = (from, bytes) -> stretchBetween(from, end, held, bytes);
+        source.read(new SliceSource.Wanted(position, end, held, mostMessageBytes(), backlog, log), outcome -> {
+            if (endReading()) {
+                peerWrites.takeBack();
+                switch (outcome) {
+                    case SliceSource.Sliced sliced -> onSliced(sliced, end, backlog);
+                    case SliceSource.Unsliceable() -> read(end, backlog);
+                    case SliceSource.Unreadable(var failure) -> onRead(BlockPacker.Batch.of(failure), end);
+                }
+            }
+            noteRead();
+        });
+    }
+
+    private void onSliced(SliceSource.Sliced sliced, long end, boolean backlog) {
+        position = sliced.through();
+        awaitsSettling = sliced.isHeldUp();
+        isSkipping = sliced.slices().isEmpty() && position < end;
+        if (!sliced.slices().isEmpty()) {
+            partlySentThrough = Math.max(partlySentThrough, sliced.reach());
+            send(sliced.slices(), confirmations.ownPartOf(sliced.slices()), Unsettled.NONE);
+        }
+        if (!sliced.slices().isEmpty() && !backlog && (awaitsSettling || position >= end)) {
+            rest(SliceSource.LIVE_INTERVAL_MILLIS);
+        } else if (awaitsSettling) {
+            reportProgress();
+            rest(SliceSource.SETTLING_INTERVAL_MILLIS);
+        }
+        pump();
+    }
+
     private Supplier<LogRead> stretchUpTo(long end, CausalContext held, int mostBytes) {
-        long from = position;
-        OptionalLong cutEnd = peer.cutMessageEndAfter(from);
-        long stop = Math.min(end, cutEnd.orElse(end));
+        OptionalLong cutEnd = peer.cutMessageEndAfter(position);
+        int bytes = cutEnd.isPresent() ? readSize.mostBytes() : readSize.nextBytes(mostBytes);
+        return stretchBetween(position, Math.min(end, cutEnd.orElse(end)), held, bytes);
+    }
+
+    /** The broadcast's batches if it has this stretch, and otherwise a read of the log, for a lane to run. */
+    private Supplier<LogRead> stretchBetween(long from, long stop, CausalContext held, int bytes) {
         if (followsBroadcast && broadcast.batchesBetween(from, stop) instanceof LogRead.Found batches) {
             return () -> batches;
         }
         long limit = followsBroadcast ? Math.min(stop, broadcast.nextBatch(from)) : stop;
-        int bytes = cutEnd.isPresent() ? readSize.mostBytes() : readSize.nextBytes(mostBytes);
         return () -> env.log().readAroundDamage(from, limit, held, bytes);
     }
 
@@ -386,8 +450,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
                     readSize.noteSent(batch.wasTiny(), !peer.isWritable());
                 }
                 if (position >= end && !followsBroadcast) {
-                    restUntilMillis = env.nowMillis() + REST_MILLIS;
-                    env.loop().schedule(REST_MILLIS, this::pump);
+                    rest(REST_MILLIS);
                 }
                 pump();
             }
@@ -440,7 +503,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         Invariant.require(position <= env.log().extent().end(), "a stream at %d has passed the durable log", position);
         peer.willSendWrites(Math.max(position, partlySentThrough));
         long writes = Blocks.writeCount(blocks);
-        List<byte[]> bytes = blocks.stream().map(Block::bytes).toList();
+        List<byte[]> bytes = blocks.stream()
+                .map(slices == null ? Block::bytes : slices::forWire)
+                .toList();
         boolean backlog = env.log().extent().end() - position > env.tuning().liveWrites();
         ClockMap settledByIt = !(peer.kind().settlesWrites() && isLoggedByPeer)
                 ? ClockMap.EMPTY

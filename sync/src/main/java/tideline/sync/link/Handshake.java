@@ -180,7 +180,10 @@ public final class Handshake {
             throw new MalformedException("handshake out of order");
         }
         return makeRoom.getAsBoolean()
-                ? answer(theirs, () -> sendMap(env.isBelowCutoff(env.causalContext(theirs.newest()))), hasCertificate)
+                ? answer(
+                        theirs,
+                        () -> sendMap(!peer.isScoped() && env.isBelowCutoff(env.causalContext(theirs.newest()))),
+                        hasCertificate)
                 : new Redundant();
     }
 

@@ -168,7 +168,10 @@ public final class OwnAnnouncements {
     }
 
     private boolean peerNeedsSnapshot() {
-        return env.isBelowCutoff(outbound.heldBy(heard.announcement().newest()));
+        // A scoped train names its cover only when it asks for a verdict.
+        return peer.isScoped()
+                ? outbound.hasJudgedBelowCutoff()
+                : env.isBelowCutoff(outbound.heldBy(heard.announcement().newest()));
     }
 
     /** A lag's witness changes all the time, and is worth no heartbeat of its own. */

@@ -12,6 +12,7 @@ package tideline.sync.model;
  * @param longestDeltaMillis a delta that the link would take longer than this to carry may be compacted
  * @param scrubBytesPerSecond how fast the log and the store are searched for rot, in steps of {@code readBytes}; 0 for never
  * @param largeFleetDepots with this many depots or more, a fleet follows the rules that keep a large one's costs down
+ * @param longGap a scoped train that lacks more is sent its ranges compacted
  */
 public record SyncTuning(
         long liveWrites,
@@ -22,7 +23,14 @@ public record SyncTuning(
         int fanOut,
         long longestDeltaMillis,
         long scrubBytesPerSecond,
-        int largeFleetDepots) {
+        int largeFleetDepots,
+        LongGap longGap) {
+    /** A gap is long if it has more than so many writes, and began more than so long ago. */
+    public record LongGap(long writes, long millis) {
+        /** Filtering the log for it takes a depot as long as a scan of the ranges does. A storm's gaps are shorter. */
+        static final LongGap DEFAULT = new LongGap(30_000_000, 20 * 60_000);
+    }
+
     /** With fewer, every link can run the whole protocol, and a median of the peers' delays says little. */
     private static final int LARGE_FLEET_DEPOTS = 10;
 
@@ -46,7 +54,8 @@ public record SyncTuning(
                 fanOut,
                 longestDeltaMillis,
                 scrubBytesPerSecond,
-                LARGE_FLEET_DEPOTS);
+                LARGE_FLEET_DEPOTS,
+                LongGap.DEFAULT);
     }
 
     public SyncTuning withLargeFleetFrom(int depots) {
@@ -59,7 +68,22 @@ public record SyncTuning(
                 fanOut,
                 longestDeltaMillis,
                 scrubBytesPerSecond,
-                depots);
+                depots,
+                longGap);
+    }
+
+    public SyncTuning withLongGap(LongGap gap) {
+        return new SyncTuning(
+                liveWrites,
+                readBytes,
+                minWindowBytes,
+                uplinkBytesPerSecond,
+                exactStreams,
+                fanOut,
+                longestDeltaMillis,
+                scrubBytesPerSecond,
+                largeFleetDepots,
+                gap);
     }
 
     public SyncTuning withUplink(long bytesPerSecond) {
@@ -72,7 +96,8 @@ public record SyncTuning(
                 fanOut,
                 longestDeltaMillis,
                 scrubBytesPerSecond,
-                largeFleetDepots);
+                largeFleetDepots,
+                longGap);
     }
 
     public SyncTuning withScrubRate(long bytesPerSecond) {
@@ -85,6 +110,7 @@ public record SyncTuning(
                 fanOut,
                 longestDeltaMillis,
                 bytesPerSecond,
-                largeFleetDepots);
+                largeFleetDepots,
+                longGap);
     }
 }

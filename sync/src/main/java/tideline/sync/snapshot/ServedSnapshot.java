@@ -2,13 +2,14 @@ package tideline.sync.snapshot;
 
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.record.range.RangeSet;
 import tideline.sync.host.Environment;
 import tideline.sync.stream.StreamSender;
 
 /** One snapshot at its source, and who is using it. It is kept for a while after its last sender, to be resumed. */
 final class ServedSnapshot {
     /** @param fromKey empty if it has every key */
-    record Scope(ClockMap base, ClockMap map, byte[] fromKey) {}
+    record Scope(ClockMap base, ClockMap map, byte[] fromKey, RangeSet ranges) {}
 
     private final Environment env;
     private final long id;
@@ -84,8 +85,8 @@ final class ServedSnapshot {
         return !isAbandoned() && !isCutShort() && !env.isBelowCutoff(env.causalContext(scope.map()));
     }
 
-    boolean suits(CausalContext held) {
-        return held.covers(scope.base()) && isUseful();
+    boolean suits(CausalContext held, RangeSet ranges) {
+        return scope.ranges().equals(ranges) && held.covers(scope.base()) && isUseful();
     }
 
     void retain() {

@@ -40,11 +40,11 @@ public final class SnapshotChooser {
         return fits ? choice : NEVER;
     }
 
-    /** Null if one should be made on demand. */
+    /** Null if one should be made on demand. A scope's prepared bands are few, and are not worth an estimate of its own. */
     @Nullable
-    PreparedSnapshot openPrepared(ClockMap base, byte[] fromKey) {
-        return costOfPrepared(base) != null && choose(base).isPrepared()
-                ? env.store().preparedSnapshot(base, fromKey, RangeSet.ALL)
+    PreparedSnapshot openPrepared(ClockMap base, byte[] fromKey, RangeSet ranges) {
+        return costOfPrepared(base) != null && (!ranges.isAll() || choose(base).isPrepared())
+                ? env.store().preparedSnapshot(base, fromKey, ranges)
                 : null;
     }
 

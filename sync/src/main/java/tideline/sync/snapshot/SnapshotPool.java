@@ -168,7 +168,8 @@ public final class SnapshotPool {
 
     /** Scans go one at a time, so this is true only if the peer can share one, or if no other is wanted. */
     public boolean delaysNobody(CausalContext held) {
-        return snapshots.stream().anyMatch(snapshot -> snapshot.suits(held) && snapshot.isWorthSharing(held))
+        return snapshots.stream()
+                        .anyMatch(snapshot -> snapshot.suits(held, RangeSet.ALL) && snapshot.isWorthSharing(held))
                 || (waiting.isEmpty()
                         && snapshots.stream()
                                 .noneMatch(snapshot -> snapshot.isBeingMade() && !snapshot.isUnusedFor(0)));
@@ -178,10 +179,11 @@ public final class SnapshotPool {
         if (begunBy(taker).isEmpty() && !isStuckInShard(taker)) {
             choosing.add(taker);
             ClockMap base = env.store().applied().meet(taker.held());
+            RangeSet ranges = taker.peer().scope();
             env.offloadRetryable(
                     Lane.BULK,
                     MAKING,
-                    () -> Optional.ofNullable(chooser.openPrepared(base, taker.fromKey())),
+                    () -> Optional.ofNullable(chooser.openPrepared(base, taker.fromKey(), ranges)),
                     prepared -> onChosen(taker, base, prepared.flatMap(found -> found)));
         } else {
             waiting.add(taker);
@@ -215,7 +217,8 @@ public final class SnapshotPool {
             waiting.add(taker);
         }
         prepared.ifPresent(found -> {
-            var scope = new ServedSnapshot.Scope(base, found.map(), taker.fromKey());
+            var scope = new ServedSnapshot.Scope(
+                    base, found.map(), taker.fromKey(), taker.peer().scope());
             add(env.host().random().nextLong(), scope, new PreparedChunks(env, found), List.of(taker));
         });
         match();
@@ -243,13 +246,15 @@ public final class SnapshotPool {
 
     private Optional<ServedSnapshot> begunBy(Taker taker) {
         return snapshots.stream()
-                .filter(snapshot -> taker.hasBegun(snapshot) && snapshot.suits(taker.held()))
+                .filter(snapshot -> taker.hasBegun(snapshot)
+                        && snapshot.suits(taker.held(), taker.peer().scope()))
                 .findFirst();
     }
 
     private Optional<ServedSnapshot> sharedWith(Taker taker) {
         return snapshots.reversed().stream()
-                .filter(snapshot -> taker.fromKey().length == 0 && snapshot.suits(taker.held()))
+                .filter(snapshot -> taker.fromKey().length == 0
+                        && snapshot.suits(taker.held(), taker.peer().scope()))
                 .filter(snapshot -> snapshot.isWorthSharing(taker.held()))
                 .findFirst();
     }
@@ -271,6 +276,8 @@ public final class SnapshotPool {
         // One that starts in the middle is shared with nobody.
         ClockMap knownClocks =
                 fromKey.length == 0 ? ClockMap.EMPTY : takers.getFirst().hints().knownClocks();
+        var request = new SnapshotRequest(
+                base, fromKey, knownClocks, takers.getFirst().peer().scope());
         long id = env.host().random().nextLong();
         String fileName = SpooledChunks.FILE_PREFIX + Long.toHexString(id);
         boolean mayUseHeap = snapshots.stream()
@@ -279,11 +286,11 @@ public final class SnapshotPool {
                 < MOST_ON_HEAP;
         boolean isFull = diskIsFull;
         Supplier<Spool> spools = () -> openSpool(fileName, mayUseHeap, isFull);
-        env.offloadRetryable(Lane.BULK, MAKING, () -> open(spools, base, fromKey, knownClocks), opened -> {
+        env.offloadRetryable(Lane.BULK, MAKING, () -> open(spools, request), opened -> {
             starting = false;
             if (opened.orElse(null) instanceof Opened(var reader, var spool)) {
                 env.report(new ReplicaEvent.ScanBegun(takers.getFirst().peer().name()));
-                var scope = new ServedSnapshot.Scope(reader.base(), reader.map(), fromKey);
+                var scope = new ServedSnapshot.Scope(reader.base(), reader.map(), fromKey, request.ranges());
                 add(id, scope, new SpooledChunks(env, reader, spool), takers);
                 match();
             }
@@ -294,11 +301,13 @@ public final class SnapshotPool {
         ServedSnapshot made = new ServedSnapshot(env, id, scope, chunks);
         snapshots.add(made);
         // However large it has turned out, or they could wait for ever while one after another is made.
-        takers.stream().filter(taker -> made.suits(taker.held())).forEach(taker -> give(made, taker));
+        takers.stream()
+                .filter(taker -> made.suits(taker.held(), taker.peer().scope()))
+                .forEach(taker -> give(made, taker));
     }
 
-    private Opened open(Supplier<Spool> spools, ClockMap base, byte[] fromKey, ClockMap knownClocks) {
-        SnapshotReader reader = env.store().readSnapshot(new SnapshotRequest(base, fromKey, knownClocks, RangeSet.ALL));
+    private Opened open(Supplier<Spool> spools, SnapshotRequest request) {
+        SnapshotReader reader = env.store().readSnapshot(request);
         try {
             return new Opened(reader, spools.get());
         } catch (RuntimeException failure) {
@@ -329,6 +338,8 @@ public final class SnapshotPool {
                 : waiting.stream()
                         .filter(taker ->
                                 taker.fromKey().length == 0 && taker.held().covers(reclaimed) == isTrimmed)
+                        .filter(taker ->
+                                taker.peer().scope().equals(first.peer().scope()))
                         .filter(taker -> taker.missingWrites() * 4 <= writes * 5)
                         .filter(taker -> writes * 4 <= taker.missingWrites() * 5)
                         .toList();

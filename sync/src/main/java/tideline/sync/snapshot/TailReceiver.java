@@ -2,6 +2,7 @@ package tideline.sync.snapshot;
 
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
+import tideline.record.block.SliceCoder;
 import tideline.sync.snapshot.staging.SpoolEntry;
 import tideline.sync.snapshot.staging.StagedTransfer;
 import tideline.sync.stream.ReceiveWindow;
@@ -16,6 +17,7 @@ public final class TailReceiver implements WriteReceiver {
     private final long generation;
     private final long gapWrites;
     private final ReceiveWindow window;
+    private final @Nullable SliceCoder slices;
     private long receivedBytes;
 
     /** As of the last time that all which had come was loaded, and so counted. */
@@ -23,7 +25,8 @@ public final class TailReceiver implements WriteReceiver {
 
     private boolean closed;
 
-    public TailReceiver(StagedTransfer staged, Peer peer, VerdictReply reply) {
+    public TailReceiver(StagedTransfer staged, Peer peer, VerdictReply reply, boolean isScoped) {
+        slices = isScoped ? new SliceCoder() : null;
         this.staged = staged;
         this.generation = staged.generation();
         staged.noteSource(peer);
@@ -42,7 +45,7 @@ public final class TailReceiver implements WriteReceiver {
         }
         receivedBytes += sizeBytes;
         window.received(sizeBytes);
-        staged.add(new SpoolEntry.Writes(writes.blocks()), () -> {
+        staged.add(new SpoolEntry.Writes(slices == null ? writes.blocks() : slices.restore(writes.blocks())), () -> {
             if (!closed) {
                 window.confirm(sizeBytes);
             }

@@ -91,7 +91,9 @@ final class SpoolLoader {
             case SpoolEntry.KeyReached(var key) -> installer().reach(key);
             case SpoolEntry.End() -> endPass();
             case SpoolEntry.Writes(var blocks) ->
-                loadTail(blocks.stream().map(Block::parseFromPeer).toList());
+                loadTail(blocks.stream()
+                        .map(bytes -> Block.parseFromPeer(bytes, env.isScoped()))
+                        .toList());
         }
     }
 

@@ -1,0 +1,175 @@
+package tideline.sync.slice;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tideline.log.LogRead;
+import tideline.record.block.Block;
+import tideline.record.block.RowFilter;
+import tideline.record.block.SliceCoder;
+import tideline.record.range.RangeSet;
+import tideline.sync.delta.SliceSource;
+import tideline.sync.host.Environment;
+
+/**
+ * Filters the log for one stream. A message is made in {@link Round}s, each of which reads a few blocks and filters them side
+ * by side, until there are enough rows to pack well. Nothing is prepared ahead, so a scope costs a depot nothing until it is asked for.
+ */
+final class Slicer implements SliceSource {
+    /** The first message is this share of a usual one, and each next is twice as large. A link that soon breaks still gets some. */
+    private static final int FIRST_ONE_IN = 32;
+
+    /** However small the scope, the peer hears of progress after so many usual reads. */
+    private static final int MOST_READS = 32;
+
+    /** A job filters at least this share of the shortest backlog, so that a live slice is usually one job. */
+    private static final int JOBS_TO_A_BACKLOG = 3;
+
+    private static final double FIRST_SHARE_OF_BYTES = 0.1;
+
+    private final Environment env;
+    private final RowFilter filter;
+    private final SettlingWait settling;
+    private final SliceWorkers live;
+    private final SliceWorkers backlogs;
+    private final SliceCoder coder = new SliceCoder();
+    private int messageBytes;
+    private double shareOfBytes = FIRST_SHARE_OF_BYTES;
+    private volatile boolean closed;
+
+    Slicer(Environment env, RangeSet scope, SettlingWait settling, SliceWorkers live, SliceWorkers backlogs) {
+        this.env = env;
+        this.settling = settling;
+        this.live = live;
+        this.backlogs = backlogs;
+        filter = RowFilter.of(scope);
+        messageBytes = Math.ceilDiv(env.tuning().readBytes(), FIRST_ONE_IN);
+    }
+
+    @Override
+    public void read(Wanted wanted, Consumer<Outcome> then) {
+        new Message(wanted, then).startRound();
+        messageBytes = Math.min(2 * messageBytes, env.tuning().readBytes());
+    }
+
+    @Override
+    public byte[] forWire(Block block) {
+        return coder.abridge(block);
+    }
+
+    @Override
+    public double shareOfBytes() {
+        return shareOfBytes;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    /** On a worker. */
+    private List<Piece> filter(List<LackedWrites> some, SliceWorkers workers) {
+        return some.stream()
+                .takeWhile(_ -> !closed)
+                .map(lacked -> Piece.of(lacked, workers.decoded(lacked.block()), filter))
+                .toList();
+    }
+
+    /** One that is being made. */
+    private final class Message {
+        private final Wanted wanted;
+        private final Consumer<Outcome> then;
+        private final SliceWorkers workers;
+        private final long mostBytes;
+        private final List<Piece> pieces = new ArrayList<>();
+        private long through;
+        private long reach;
+        private long logBytes;
+        private double packedBytes;
+
+        Message(Wanted wanted, Consumer<Outcome> then) {
+            this.wanted = wanted;
+            this.then = then;
+            workers = wanted.isBacklog() ? backlogs : live;
+            mostBytes = Math.min(wanted.mostBytes(), messageBytes);
+            through = wanted.from();
+            reach = through;
+        }
+
+        void startRound() {
+            long from = through;
+            // Half of a usual read is about one of the log's largest blocks.
+            double bytesForAllThreads = workers.threads() * (env.tuning().readBytes() / 2.0);
+            int bytes = (int) Math.ceil(Math.min(bytesForAllThreads, (mostBytes - packedBytes) / shareOfBytes));
+            Supplier<LogRead> read = wanted.log().from(from, bytes);
+            workers.run(
+                    from,
+                    () -> Round.of(read.get(), from, wanted.held(), settling::isSettled, env.log()),
+                    this::onRead);
+        }
+
+        private void onRead(Round round) {
+            List<List<LackedWrites>> jobs = round.inJobsOf(env.tuning().liveWrites() / JOBS_TO_A_BACKLOG);
+            List<List<Piece>> done = new ArrayList<>(Collections.nCopies(jobs.size(), List.of()));
+            int[] left = {jobs.size()};
+            long position = through;
+            for (int i = 0; i < jobs.size(); i++) {
+                int job = i;
+                workers.run(position, () -> filter(jobs.get(job), workers), filtered -> {
+                    done.set(job, filtered);
+                    if (--left[0] == 0) {
+                        onFiltered(round, done.stream().flatMap(List::stream).toList());
+                    }
+                });
+                position += jobs.get(job).stream()
+                        .mapToLong(lacked -> lacked.block().writeCount())
+                        .sum();
+            }
+            if (jobs.isEmpty()) {
+                onFiltered(round, List.of());
+            }
+        }
+
+        private void onFiltered(Round round, List<Piece> more) {
+            pieces.addAll(more);
+            through = round.through();
+            reach = Math.max(reach, round.reach());
+            logBytes += more.stream().mapToLong(Piece::logBytes).sum();
+            packedBytes += more.stream().mapToDouble(Piece::packedBytes).sum();
+            if (pieces.isEmpty() || closed) {
+                then.accept(withoutSlices(round));
+            } else if (round.isCutShort() || through >= wanted.end() || isFullAfter(more)) {
+                pack(round.unsettled() != null);
+            } else {
+                startRound();
+            }
+        }
+
+        private boolean isFullAfter(List<Piece> lastRound) {
+            return packedBytes >= mostBytes
+                    || logBytes >= (long) MOST_READS * env.tuning().readBytes()
+                    || !Piece.fitOneBlock(
+                            Stream.concat(pieces.stream(), lastRound.stream()).toList());
+        }
+
+        private Outcome withoutSlices(Round round) {
+            if (round.failure() instanceof LogRead failure) {
+                return new Unreadable(failure);
+            }
+            return round.unsettled() instanceof LackedWrites next && settling.isInVain(next)
+                    ? new Unsliceable()
+                    : new Sliced(List.of(), through, reach, round.unsettled() != null);
+        }
+
+        private void pack(boolean isHeldUp) {
+            shareOfBytes = Math.clamp((shareOfBytes + packedBytes / logBytes) / 2, 1.0 / MOST_READS, 1);
+            workers.run(
+                    wanted.from(),
+                    () -> Piece.pack(pieces),
+                    slices -> then.accept(new Sliced(slices, through, reach, isHeldUp)));
+        }
+    }
+}
