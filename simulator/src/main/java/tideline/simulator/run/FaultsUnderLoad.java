@@ -36,7 +36,7 @@ final class FaultsUnderLoad {
         // Promise 4 speaks of writes that stop, and then no new write can shake a stuck stream loose.
         String lagging = random.nextInt(3) == 0 ? null : recoverUnderLoad(help);
         fleet.endFaults();
-        fleet.convergence().require(help);
+        fleet.convergence().require(help, operator::finishCommands);
         fleet.convergence().requireOnlyDestroyedWritesLost();
         // Damage leaves the outbox, so a loss that it causes is never silent.
         if (!nemesis.hasReplacedDisks() && !operator.hasSteppedIn()) {

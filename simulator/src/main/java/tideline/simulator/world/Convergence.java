@@ -36,6 +36,11 @@ public record Convergence(Fleet fleet) {
 
     /** @param hasHelped asked all the while, and the minute begins again if an operator has had to step in */
     public void require(BooleanSupplier hasHelped) {
+        require(hasHelped, () -> {});
+    }
+
+    /** @param finishCommands run while replicas differ, which a command on a train can cause. It earns no more time. */
+    public void require(BooleanSupplier hasHelped, Runnable finishCommands) {
         long deadline = fleet.nowMillis() + PROMISED.toMillis();
         long healedDeadline = deadline;
         WriteSet beforeCommand = WriteSet.EMPTY;
@@ -51,7 +56,9 @@ public record Convergence(Fleet fleet) {
                     fleet);
             Violation.unless(fleet.nowMillis() < deadline, "a minute after healing, %s:%n%s", problem.get(), fleet);
             // Promise 4 has no operator in it, so none is asked while replicas differ.
-            if (!problem.get().equals(DIFFER) && hasHelped.getAsBoolean()) {
+            if (problem.get().equals(DIFFER)) {
+                finishCommands.run();
+            } else if (hasHelped.getAsBoolean()) {
                 beforeCommand = fleet.heldAnywhere();
                 lateCommands += fleet.nowMillis() < healedDeadline ? 0 : 1;
                 deadline = fleet.nowMillis() + PROMISED.toMillis();

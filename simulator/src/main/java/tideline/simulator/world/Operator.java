@@ -47,7 +47,7 @@ public final class Operator {
             return false;
         }
         retireThieves();
-        WriteSet lost = fleet.ledger().all().minus(fleet.losses().recoverable());
+        WriteSet lost = lostWrites();
         if (trustCarriersOfFreedWrites(lost)) {
             nextLookMillis = fleet.nowMillis() + 1_000;
             return true;
@@ -70,6 +70,17 @@ public final class Operator {
         return !stuck.isEmpty();
     }
 
+    /** The step that the status of a depot asks for after a command on a train. It begins nothing new. */
+    public void finishCommands() {
+        if (hasSteppedIn() && fleet.machines().stream().allMatch(Machine::isUp)) {
+            trustCarriersOfFreedWrites(lostWrites());
+        }
+    }
+
+    private WriteSet lostWrites() {
+        return fleet.ledger().all().minus(fleet.losses().recoverable());
+    }
+
     /** A depot does not take a train's word that a write may do without lost ones, even after a command on that train. */
     private boolean trustCarriersOfFreedWrites(WriteSet lost) {
         boolean hasTrusted = false;
@@ -79,7 +90,7 @@ public final class Operator {
                         && wait.reason() == Wait.Reason.SIGNATURE
                         && wait.peer() instanceof String train
                         && !train.startsWith(StolenTrain.NAME_PREFIX)
-                        && !parkedAt(depot).within(lost).isEmpty()
+                        && parksBehind(lost, depot)
                         && trusted.add(depot + "/" + train)) {
                     depot.loop().run(() -> depot.replica().waiveSignatures(train));
                     hasTrusted = true;
@@ -87,6 +98,15 @@ public final class Operator {
             }
         }
         return hasTrusted;
+    }
+
+    /** A train may have freed those same writes, so that they are not lost themselves. */
+    private boolean parksBehind(WriteSet lost, Machine depot) {
+        WriteSet parked = parkedAt(depot);
+        return parked.overlaps(lost)
+                || KeptWrites.on(depot, fleet.ledger()).stream()
+                        .anyMatch(kept ->
+                                kept.writes().overlaps(parked) && kept.needs().overlaps(lost));
     }
 
     private boolean hasNewLoss(Machine machine, WriteSet awaitedInVain) {

@@ -73,12 +73,26 @@ class OperatorTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void theOperatorFinishesACommandOnATrainThoughThatCommandMadeTheReplicasDiffer() {
+        var operator = new Operator(fleet);
+        fleet.runUntil(operator::stepInIfNeeded);
+        carrier.acceptLoss();
+        fleet.runUntil(() -> read(carrier, "parked") != null);
+        assertNull(read(depot, "parked"));
+
+        fleet.convergence().require(operator::stepInIfNeeded, operator::finishCommands);
+
+        assertNotNull(read(depot, "parked"));
+    }
+
+    @RepeatedTest(SEEDS)
     void unsignedWritesThatNoCommandOfItsOwnHasFreedGetNoHelp() {
         var operator = new Operator(fleet);
         loseSignaturesOfParcels(carrier.process().outbox());
         carrier.acceptLoss();
 
-        assertThrows(Violation.class, () -> fleet.convergence().require(operator::stepInIfNeeded));
+        assertThrows(
+                Violation.class, () -> fleet.convergence().require(operator::stepInIfNeeded, operator::finishCommands));
 
         assertFalse(operator.hasSteppedIn());
         assertNull(read(depot, "parked"));
