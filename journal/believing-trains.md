@@ -26,12 +26,12 @@ The rules apply only under TLS, since a thief could otherwise take any name.
 
 A dead depot's last writes, and the later writes of the trains that carry them, stay hidden until it is back or retired. That is the real price, and the status names the depot. If depots signed the parcels of their own unsettled writes, as trains do for neighbours, most of that wait would go. It is the first thing to try.
 
+At first the 20 s also applied when no depot was bootstrapped. Random fleet 453897116768 on 88d1fb71 wiped all five depots of a ring, and missed the minute by 5 s, because the refill then goes round as one snapshot after another. Such a depot now waits 3 s once all are in reach. We undid that for a while, since `--revocations --seed 25` failed with it. That was a wrong guess: the change had only moved the seed's schedule onto [another bug](failing-seeds.md).
+
 We expected a second `accept-loss` on the depot to free a carried parcel. It waits for the carrier to be heard, and the carrier's stream waits at that very write. The way out is `accept-loss --trust`, which both ends' status already names.
 
 Eleven scripted cases expected the old trust. Six expected delivery to a depot while another was away, and now retire that one first. Three expected N90's single command. Two more, and three set-ups, added a member while a depot was down, and now give `--new-name`.
 
 ## What is left
-
-The 20 s also apply when no depot is level. Random fleet 453897116768 on 88d1fb71 wiped all five depots of a ring, and missed the minute by 5 s, because the refill then goes round as one snapshot after another. [A wait of 3 s](attempts/shorter-wait-when-no-depot-is-level.patch) cured that seed, and 3,000 fresh ones passed with it. But `--revocations --seed 25` then left every replica `restoring`, so we undid it. We did not show that the shorter wait was at fault, and it may only have moved that seed's schedule.
 
 Neighbours believe each other. A train is believed when no depot has the writes or the roster. By reading, it is also believed while a distant depot has the writes and one in between is still catching up. A train that stops listing depots must be retired once, since depots no longer take its entry from its neighbours.

@@ -4,14 +4,12 @@ CI draws 100 fresh seeds. A failure is a real bug each time, in the system or in
 
 On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter audits, 11 of 70,000 failed. Models ran the sweeps and read the traces.
 
-During the work on release 0.5.0, a running sweep of 23 commits failed 7 of 9,000 seeds. One was N94. The other six had three causes, all new with [far links](far-links.md) or with trains that move back to their first depot, and all since fixed. Then 3,000 seeds passed on aa419aa1, and 3,000 more on faa4f3f0, of whose changes one has since been undone. Each of those batches had 1,500 plain seeds, 600 with `--revocations` and 900 with `--damage`.
+During the work on release 0.5.0, a running sweep of 23 commits failed 7 of 9,000 seeds. One was N94. The other six had three causes, all new with [far links](far-links.md) or with trains that move back to their first depot, and all since fixed. Then 3,000 seeds passed on aa419aa1, and 3,000 more on faa4f3f0. Each of those batches had 1,500 plain seeds, 600 with `--revocations` and 900 with `--damage`.
 
 ## Open
 
 | commit | options | what happens |
 |---|---|---|
-| 28be1c66 | `--revocations --seed 25` | After several disks are wiped, all ten replicas hold the same writes but stay `restoring`, since none counts as sound. It passes with [a change to the depots' wait undone](believing-trains.md), which may only hide it. It was not traced, and has no scripted test. |
-| 88d1fb71 | `--seed 453897116768` | All five depots of a ring are wiped, and the fleet misses the minute by 5 s. It converges afterwards. Its fix was the change that was undone. |
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
 | 7f750409 | `--revocations --seed 939028398287` | The same. The hub of five depots keeps 3,000 bytes of log and sends 50 kB/s. It gives each of three fellows two or more snapshots in a row, and each install makes that fellow's trains need another. |
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
@@ -32,6 +30,8 @@ Most of the seeds above from before 7f750409 were replayed on that commit: all b
 
 | seed | commit | cause |
 |---|---|---|
+| `--revocations` 25 | 28be1c66 | In a chain of five depots, the request of `accept-loss` reached the last one through a yard of trains before it came down the chain. That depot's answer then went back through trains, whose word a depot does not take, and each later round ran the same race. A train that a neighbour has asked now gives the depots 2 s of lead. `PossibleHoldersTest.aDepotIsHeardThoughNeighbouringTrains…` failed before. We weighed a second gathering for each depot that a train had asked first, which needs no timing, but also needs a new field in both messages. With the lead, depots that are over 2 s slower than the yard still lose a round. |
+| 453897116768 | 88d1fb71 | Five wiped depots each waited 20 s before they [believed a train](believing-trains.md). |
 | 810040364924, `--revocations` 261 | d8a37b6d | Replicas differed because each `accept-loss` copied the same parked writes again ([N4](bugs/N4-reissued-writes-are-copied-again.md)). The cloned depot in the first was a wrong lead. |
 | 839532930109, `--damage` 440040241302 | d8a37b6d | A roll call beside two copies of a depot never ended ([N81](bugs/N81-roll-call-beside-two-copies-of-a-depot-never-ends.md)). |
 | `--damage` 985861833989 | a5873f37 | `accept-loss` gave up writes that were on their way to another depot ([N540](bugs/N540-accept-loss-gives-up-writes-beyond-its-links.md)). We had called that a lost write, but they do arrive later. |
@@ -91,6 +91,7 @@ N84 to N87 and N95 came from running the scripted tests of the unreleased work, 
 
 | seed | commit | what was wrong | test |
 |---|---|---|---|
+| `--damage` 531917469380, `--revocations` 446809772987 | aee9440a | `accept-loss` on a train freed writes that the depots had parked too. A depot then needs `--trust`, as its status says. The operator knew that step, but was never asked while replicas differed, and took it only for writes that were still lost. It now finishes such a command at once, and gains no time by it. We first took both seeds for lost signatures (N341). | `OperatorTest` |
 | `--damage` 730000000414 | d8a37b6d | Writes that a late `accept-loss` freed had no time to spread. They now have a minute, and all other writes keep their deadline. | `ConvergenceTest` |
 | `--revocations` 720000000273 | d8a37b6d | A revert destroyed the only copy of a parked write. Replicas then seemed to differ while all said `current`. | `RevertTest` |
 | `--damage` 730000000771 | d8a37b6d | The ledger took two clones' equal copies for a fork. | `LedgerTest` |

@@ -57,6 +57,8 @@ The 5 s count from each announcement, and so start again at each hop. A depot ma
 
 Handing the depot's remaining grace on to its trains would close the gap. We did not try it, since every late write would then take the trains out of `current` for a moment.
 
+After a stall of all depots, `simulate load stall --depots=30 --writers=1200 --slowness=16` showed replicas that said `current` without writes that were 8 to 18 s old. We first guessed that the writes were still queued outside their depot, but their age counts from its log. Three more runs printed each such sample. All were writes of the depot with the crowd, which recovers last, and the reader had named it a straggler. The one train among the readers gives no list, so for it we infer that. So this is the documented limit, and `stale-s` does not tell it from a bug.
+
 ## Options that we rejected
 
 These are from reading.

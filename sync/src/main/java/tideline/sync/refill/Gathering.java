@@ -31,6 +31,12 @@ final class Gathering {
     /** Enough for a train to change depots, and for the new one to settle for its snapshot. */
     static final long PATIENCE_MILLIS = 20_000;
 
+    /**
+     * A depot does not believe what a train says of other depots. So a request that a neighbour brings must not reach them
+     * before the one that they pass on among themselves.
+     */
+    private static final long DEPOTS_LEAD_MILLIS = 2_000;
+
     private static final class Source {
         ClockMap writes;
         long activeMillis;
@@ -59,6 +65,7 @@ final class Gathering {
     private final Map<Session, Source> awaited = new LinkedHashMap<>();
     private final List<Heard> heard = new ArrayList<>();
     private final long openedMillis;
+    private final long depotsAskedFromMillis;
     private final ClockMap loggedAtFirst;
     private Phase phase;
     private boolean isSalvageLeftBeyond;
@@ -70,6 +77,8 @@ final class Gathering {
         this.setAside = setAside;
         this.request = request;
         openedMillis = env.nowMillis();
+        boolean isFromNeighbour = asker != null && !asker.isDepot() && !env.isDepot();
+        depotsAskedFromMillis = openedMillis + (isFromNeighbour ? DEPOTS_LEAD_MILLIS : 0);
         loggedAtFirst = env.newest();
         phase = asker != null
                         && !asker.mayBeUnableToServe()
@@ -150,7 +159,7 @@ final class Gathering {
                 awaited.put(peer, new Source(announced.notPlainlyIn(env.newest()), env.nowMillis()));
             }
             if (awaited.get(peer) instanceof Source source) {
-                if (!source.wasAsked && canBeAsked.test(peer)) {
+                if (!source.wasAsked && canBeAsked.test(peer) && !isTooEarlyToAsk(peer)) {
                     source.wasAsked = true;
                     if (peer.heard().announcement().restoring() && !peer.told().isMapCurrent()) {
                         peer.told().sendMap(false);
@@ -185,9 +194,14 @@ final class Gathering {
         boolean isExpected = up.contains(peer)
                 || (peer.isDepot()
                         && up.stream().noneMatch(other -> other.name().equals(peer.name())));
-        boolean maySayMore = isExpected && (owesAnswer(source) || !peer.state().isBriefed());
+        boolean maySayMore = isExpected
+                && (owesAnswer(source) || isTooEarlyToAsk(peer) || !peer.state().isBriefed());
         return hasLostPatience(source.activeMillis)
                 || (!maySayMore && env.logged().covers(source.writes));
+    }
+
+    private boolean isTooEarlyToAsk(Session peer) {
+        return peer.isDepot() && env.nowMillis() < depotsAskedFromMillis;
     }
 
     private boolean hasLostPatience(long activeMillis) {

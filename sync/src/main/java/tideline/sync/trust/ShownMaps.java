@@ -136,10 +136,12 @@ final class ShownMaps {
 
     /** An operator who accepts a loss has said not to wait for absent depots. */
     private boolean haveDepotsHadTheirChance(PendingMap map) {
+        // If no depot is bootstrapped, the whole fleet waits for this train, and each refill from it takes a turn.
+        long leadMillis = trust.isRefilledByTrains() ? SOURCES_LEAD_MILLIS : DEPOTS_LEAD_MILLIS;
         return !env.isDepot()
                 || trust.isOnlyDepot()
                 || train.inbound().isLastResort()
-                || Math.max(map.arrivedMillis(), trust.allInReachSinceMillis()) <= env.nowMillis() - DEPOTS_LEAD_MILLIS;
+                || Math.max(map.arrivedMillis(), trust.allInReachSinceMillis()) <= env.nowMillis() - leadMillis;
     }
 
     private boolean isBetterSource(Session other) {

@@ -32,6 +32,7 @@ public final class Trust {
     private final List<WaitSource> exchanges = new ArrayList<>();
     private volatile List<Wait> waits = List.of();
     private boolean hasTicked;
+    private boolean isRefilledByTrains;
     private List<String> depotsOutOfReach = List.of();
     private long allInReachSinceMillis = Long.MAX_VALUE;
 
@@ -50,6 +51,7 @@ public final class Trust {
     public void onTimer(StateMemory memory) {
         OwnEntry own = memory.own();
         if (env.isDepot()) {
+            isRefilledByTrains = !own.isBootstrapped() && memory.dependsOnTrains();
             depotsOutOfReach = memory.depotsOutOfReach();
             allInReachSinceMillis =
                     depotsOutOfReach.isEmpty() ? Math.min(allInReachSinceMillis, env.nowMillis()) : Long.MAX_VALUE;
@@ -87,6 +89,11 @@ public final class Trust {
     /** The greatest long while some depot is out of reach. */
     long allInReachSinceMillis() {
         return allInReachSinceMillis;
+    }
+
+    /** Whether every depot is in reach, and neither this one nor any that it is linked to is bootstrapped. */
+    boolean isRefilledByTrains() {
+        return isRefilledByTrains;
     }
 
     boolean isOnlyDepot() {

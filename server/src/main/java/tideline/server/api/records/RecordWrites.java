@@ -130,7 +130,8 @@ public final class RecordWrites {
                                 + " that this replica has yet to receive. Let it catch up, or use the replica that printed it.");
             }
         }
-        // A train's salvage has the depots' changes to users too. It may not copy those, and need not once they are back.
+        // A train's salvage has the depots' changes to users too. It may not copy those, and need not once they are
+        // back.
         return batch.stream()
                 .filter(edit -> !edit.key().collection().equals(Key.USERS)
                         || !held.covers(Objects.requireNonNull(edit.salvaged()).tag()))

@@ -227,6 +227,22 @@ class SignedRelayTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void depotsThatHaveAllLostTheirDisksDoNotWaitLongForEachOther() {
+        fleet.issueCertificates();
+        List<Machine> depots = addDepots(2);
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        save(depots.getLast(), 5);
+        fleet.converge();
+
+        depots.forEach(depot -> depot.restore(DiskImage.blank()));
+        depots.forEach(Machine::start);
+        fleet.runFor(ofSeconds(18));
+
+        assertEquals(train.held(), depots.getFirst().held());
+    }
+
+    @RepeatedTest(SEEDS)
     void aTrainRefillsTheOnlyDepotFromItsLog() {
         refillTheOnlyDepot(false);
     }

@@ -17,6 +17,7 @@ import tideline.record.Op;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
 import tideline.sync.wire.GatherMessage.Gathered;
 import tideline.sync.wire.GatherMessage.Heard;
 
@@ -103,6 +104,18 @@ class PossibleHoldersTest extends Script {
         parkAndAcceptLossAt(depot);
 
         assertEquals(List.of("train-2"), depot.replica().unheardMembers());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotIsHeardThoughNeighbouringTrainsReachItSoonerThanItsOwnLink() {
+        first.restartWith(first.settings().withNeighbours(List.of("train-2")));
+        second.restartWith(second.settings().withNeighbours(List.of("train-1")));
+        fleet.network().setRoute(depot, fleet.at("depot-2"), new NetworkRoute(200, 10_000, 64 * 1024));
+
+        parkAndAcceptLossAt(depot);
+
+        assertEquals(List.of(), depot.replica().unheardMembers());
+        assertNotNull(read(depot, "parked"));
     }
 
     /** The names are the last field of the frame. */
