@@ -198,7 +198,7 @@ public final class CausalContext {
         return List.copyOf(missing.values());
     }
 
-    Lineage lineage() {
+    public Lineage lineage() {
         return lineage;
     }
 

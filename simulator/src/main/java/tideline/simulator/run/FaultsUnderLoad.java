@@ -33,6 +33,9 @@ final class FaultsUnderLoad {
         // Where no disk has lost anything, no replica may need an operator.
         var operator = new Operator(fleet);
         BooleanSupplier help = nemesis.mayDestroyData() ? operator::stepInIfNeeded : () -> false;
+        if (nemesis.mayDestroyData()) {
+            operator.replaceStrandedTrains();
+        }
         // Promise 4 speaks of writes that stop, and then no new write can shake a stuck stream loose.
         String lagging = random.nextInt(3) == 0 ? null : recoverUnderLoad(help);
         fleet.endFaults();

@@ -1,5 +1,6 @@
 package tideline.simulator.world;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -7,6 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import tideline.simulator.model.Milestone;
+import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.metadata.SavedState;
 import tideline.sync.model.ReplicaState;
@@ -23,6 +26,9 @@ public final class Operator {
     /** Time for every peer to come back, and for the claims of those that have lost their disks to lapse. */
     private static final long PATIENCE_MILLIS = 25_000;
 
+    /** For a loss to be accepted, and for a train then to find that its depot will not catch up with it. */
+    private static final long STRANDED_MILLIS = 120_000;
+
     private final Fleet fleet;
     private long nextLookMillis;
 
@@ -30,6 +36,7 @@ public final class Operator {
     private final Map<Machine, WriteSet> accepted = new HashMap<>();
 
     private final Set<String> trusted = new HashSet<>();
+    private boolean hasReplacedTrain;
 
     /** From the moment of healing. */
     public Operator(Fleet fleet) {
@@ -38,7 +45,55 @@ public final class Operator {
     }
 
     public boolean hasSteppedIn() {
-        return !accepted.isEmpty();
+        return !accepted.isEmpty() || hasReplacedTrain;
+    }
+
+    /**
+     * Runs until no scoped train has seen writes that a fault has destroyed. Each such train must say that it is stranded, and
+     * must by then have handed over its parcels. It then gets an empty folder.
+     */
+    public void replaceStrandedTrains() {
+        long deadline = fleet.nowMillis() + STRANDED_MILLIS;
+        for (List<Machine> stranded = strandedTrains(); !stranded.isEmpty(); stranded = strandedTrains()) {
+            Violation.unless(fleet.nowMillis() < deadline, "%s is stranded, and does not say so:%n%s", stranded, fleet);
+            for (Machine train : stranded) {
+                if (train.isUp()
+                        && train.status().waitingFor().stream()
+                                .anyMatch(wait -> wait.reason() == Wait.Reason.STRANDED)) {
+                    replace(train);
+                    deadline = fleet.nowMillis() + STRANDED_MILLIS;
+                }
+            }
+            stepInIfNeeded();
+            fleet.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    private List<Machine> strandedTrains() {
+        List<Machine> scoped =
+                fleet.machines().stream().filter(Machine::isScoped).toList();
+        WriteSet recoverable =
+                scoped.isEmpty() ? WriteSet.EMPTY : fleet.losses().recoverable();
+        return scoped.stream()
+                .filter(train -> !recoverable.containsAll(train.held()))
+                .toList();
+    }
+
+    private void replace(Machine train) {
+        fleet.tell(() -> train + " is stranded, and gets an empty folder");
+        fleet.losses()
+                .requireAccountedFor(
+                        train.held().minus(fleet.losses().recoverable()), train + " is stranded by no fault");
+        WriteSet unsettled =
+                fleet.ledger().needingParcels(KeptWrites.writesOf(KeptWrites.parcelsOn(train, fleet.ledger())));
+        train.restore(DiskImage.blank());
+        Violation.unless(
+                !unsettled.overlaps(fleet.ledger().destroyed()),
+                "%s said stranded before its depot had its parcels",
+                train);
+        train.start();
+        hasReplacedTrain = true;
+        fleet.milestones().count(Milestone.STRANDED_TRAIN_REPLACED);
     }
 
     /** Returns whether it ran the command. */
@@ -142,6 +197,7 @@ public final class Operator {
             return Optional.empty();
         }
         boolean isNoneSound = fleet.machines().stream()
+                .filter(machine -> !machine.isScoped())
                 .allMatch(machine ->
                         isRestoring(machine) && !machine.savedState().disk().newFleet() && hasCauseToRestore(machine));
         return depots.stream().findFirst().filter(depot -> isNoneSound && !accepted.containsKey(depot));

@@ -75,7 +75,9 @@ public final class SenderFactory {
                         confirmations,
                         unsettled,
                         logMaintenance);
-            case SNAPSHOT -> new SnapshotSender(env, outlet, need, request, hints, snapshots, confirmations);
+            // The depot takes parcels instead, and asks again.
+            case SNAPSHOT ->
+                env.isScoped() ? null : new SnapshotSender(env, outlet, need, request, hints, snapshots, confirmations);
             case DIVERGED -> null;
         };
     }

@@ -42,7 +42,7 @@ public final class Confirmations {
     /** Own writes that may have left this replica. After a start, that is all of them. */
     private ClockMap sent;
 
-    /** Own writes that this process has sent to a peer other than a neighbour, or that such a peer has confirmed to it. */
+    /** Own writes that this process has sent to a full replica other than a neighbour, or that such a peer has confirmed to it. */
     private ClockMap delivered;
 
     private final UnsettledWrites unsettled;
@@ -180,7 +180,7 @@ public final class Confirmations {
     /** These own writes are on their way to a peer. */
     public void noteSent(Peer peer, ClockMap own) {
         noteSent(own);
-        delivered = peer.isNeighbour() ? delivered : join(delivered, own);
+        delivered = peer.isNeighbour() || peer.isScoped() ? delivered : join(delivered, own);
     }
 
     /** These own writes may reach peers in some other way. */
@@ -267,16 +267,17 @@ public final class Confirmations {
         return covers(confirmed, tag) || covers(onNeighbours, tag) || parkedOnPeers.contains(tag);
     }
 
-    /** The peer holds these writes of this replica's. */
+    /** The peer has acknowledged these writes of this replica's. A scoped train may have only their ticks. */
     public void confirm(Peer peer, ClockMap own) {
-        if (!own.isEmpty() && !claims.withhold(peer, own)) {
+        if (!own.isEmpty() && !peer.isScoped() && !claims.withhold(peer, own)) {
             count(peer, own);
         }
     }
 
-    /** The peer's map has all this. */
-    public void confirm(Peer peer, CausalContext held) {
-        env.runningClock().notePeerHolds(held);
+    public void confirm(Copies copies) {
+        Peer peer = copies.holder();
+        CausalContext held = copies.writes();
+        env.runningClock().notePeerHolds(copies.seen());
         if (mayClaimCommit(held) && claimsBeyond(sent, held)) {
             claims.noteHeardInCommit(peer, held);
         }
@@ -288,7 +289,9 @@ public final class Confirmations {
     }
 
     /** For a new link. The machine may have been reverted since the last, and the peer hold other writes under its tags. */
-    public void checkFirst(Peer peer, CausalContext held) {
+    public void checkFirst(Copies copies) {
+        Peer peer = copies.holder();
+        CausalContext held = copies.writes();
         if (mayClaimCommit(held)) {
             claims.noteHeardInCommit(peer, held);
         }
@@ -314,8 +317,9 @@ public final class Confirmations {
     /** Between commits, when every logged write counts as written. */
     public void reviewMapsHeardInCommit() {
         boolean hadAny = claims.drainHeardInCommit((peer, held) -> {
-            checkFirst(peer, held);
-            confirm(peer, held);
+            var copies = new Copies(peer, held);
+            checkFirst(copies);
+            confirm(copies);
         });
         if (hadAny) {
             reviewWithheld();
@@ -331,9 +335,9 @@ public final class Confirmations {
     }
 
     /** The peer's map stands for all this, and hides no more of this replica's writes. */
-    public void noteExplained(Peer peer, CausalContext held) {
-        if (claims.unknownClocks().forget(peer)) {
-            checkFirst(peer, held);
+    public void noteExplained(Copies copies) {
+        if (claims.unknownClocks().forget(copies.holder())) {
+            checkFirst(copies);
             reviewWithheld();
             env.changed();
         }
@@ -391,7 +395,8 @@ public final class Confirmations {
     }
 
     /** A depot that has just linked holds only this. It may be the one that confirmed the rest, and have lost its disk since. */
-    public void keepOnly(CausalContext held) {
+    public void keepOnlyAtDepot(Copies copies) {
+        CausalContext held = copies.writes();
         claims.limitWithheld(_ -> true, held);
         if (!held.covers(confirmed)) {
             doubted = env.settings().hasNeighbours() ? doubted.join(confirmed, env.lineage()) : doubted;
@@ -402,7 +407,9 @@ public final class Confirmations {
     }
 
     /** Likewise for a train. Most trains come back lacking something, so only what this one may have confirmed is in doubt. */
-    public void keepOnly(String train, CausalContext held) {
+    public void keepOnlyAtTrain(Copies copies) {
+        String train = copies.holder().name();
+        CausalContext held = copies.writes();
         claims.limitWithheld(peer -> peer.name().equals(train), held);
         ClockMap before = byPeer.getOrDefault(train, ClockMap.EMPTY);
         if (!held.covers(before) || !held.covers(unattributed)) {

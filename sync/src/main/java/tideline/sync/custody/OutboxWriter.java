@@ -149,7 +149,8 @@ public final class OutboxWriter {
                 if (log.checkpointBefore(position).position() == position) {
                     before = log.checkpointBefore(position).held();
                 }
-                if (!safe.covers(block.ranges()) && !kept.covers(block.ranges())) {
+                // A sparse block covers only settled writes.
+                if (!block.isSparse() && !safe.covers(block.ranges()) && !kept.covers(block.ranges())) {
                     kept.add(block.ranges());
                     parcels.add(Parcel.of(before, List.of(block)));
                 }

@@ -14,6 +14,7 @@ import tideline.log.LogRead;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.custody.Confirmations;
+import tideline.sync.custody.Copies;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -241,7 +242,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
             confirmations.confirm(peer, isLoggedByPeer ? sent.ownWrites() : ClockMap.EMPTY);
             if (!sent.ownSkipped().isEmpty()) {
                 // The peer has only their tags for certain, so this may start a comparison.
-                confirmations.confirm(peer, env.causalContext(sent.ownSkipped()));
+                confirmations.confirm(new Copies(peer, env.causalContext(sent.ownSkipped())));
                 env.changed();
             }
             if (!sent.settledByIt().isEmpty()) {

@@ -56,7 +56,7 @@ public final class RecordOutlines {
         return List.copyOf(answers.values());
     }
 
-    /** The write's record. Null if the fields that it names are too many by themselves. */
+    /** The write's record. Null if it lies outside the scope, or the fields that the write names are too many by themselves. */
     public @Nullable RecordState of(Write write) {
         return of(write.key(), List.of(write));
     }
@@ -64,6 +64,9 @@ public final class RecordOutlines {
     /** Likewise for several writes to one record. */
     @Nullable
     RecordState of(Key key, List<Write> writes) {
+        if (!view.scope().contains(key)) {
+            return null;
+        }
         if (!key.equals(lastKey)) {
             StoredRecord record = view.find(key);
             if (record instanceof RecordState state) {

@@ -8,12 +8,12 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
-import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.custody.Confirmations;
+import tideline.sync.custody.Copies;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.custody.UnverifiedClaims;
 import tideline.sync.fork.Forks;
@@ -131,11 +131,11 @@ public final class ForkCheck implements LinkFeature {
     public void onWritable() {}
 
     @Override
-    public void start(CausalContext held) {
-        confirmations.checkFirst(peer, held);
+    public void start(Copies atPeer) {
+        confirmations.checkFirst(atPeer);
         if (isBetweenDepots()) {
             forks.parallel()
-                    .add(peer.name(), unsettled.overdue().within(env.logged()).within(held));
+                    .add(peer.name(), unsettled.overdue().within(env.logged()).within(atPeer.writes()));
         }
     }
 

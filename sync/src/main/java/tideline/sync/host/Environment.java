@@ -139,6 +139,11 @@ public record Environment(
         return log().extent().newest();
     }
 
+    /** The map that peers may take for a copy. A scoped train's is only a cover, so it announces none. */
+    public ClockMap announced() {
+        return isScoped() ? ClockMap.EMPTY : newest();
+    }
+
     /** Whether whoever holds this lacks writes that the log no longer has, or cannot read, so that only a snapshot can help. */
     public boolean isBelowCutoff(CausalContext held) {
         return !log().canServe(held);

@@ -200,7 +200,7 @@ public final class Handshake {
     }
 
     private MapAnnouncement sendMap(boolean peerNeedsSnapshot) {
-        var map = new MapAnnouncement(env.newest(), isMapIncomplete.getAsBoolean(), true, peerNeedsSnapshot);
+        var map = new MapAnnouncement(env.announced(), isMapIncomplete.getAsBoolean(), true, peerNeedsSnapshot);
         peer.send(map);
         return map;
     }

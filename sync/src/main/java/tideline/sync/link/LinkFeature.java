@@ -2,9 +2,9 @@ package tideline.sync.link;
 
 import java.util.List;
 import java.util.function.Consumer;
-import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.record.block.Block;
+import tideline.sync.custody.Copies;
 
 /** One feature's conversation on one link that is up. It lives as long as the link, and runs on the loop. */
 public interface LinkFeature {
@@ -12,10 +12,10 @@ public interface LinkFeature {
     void register(MessageRoutes routes);
 
     /** Called once, before the map of the peer's handshake confirms or settles anything. */
-    default void start(CausalContext heldByPeer) {}
+    default void start(Copies atPeer) {}
 
     /** The peer has announced a map, in the handshake or since. */
-    default void onPeerHolds(CausalContext held) {}
+    default void onPeerHolds(Copies atPeer) {}
 
     /** Sends whatever has become due. It is called for every link whenever anything changes, so it must be cheap. */
     default void pump() {}

@@ -73,11 +73,11 @@ public final class OwnAnnouncements {
 
     /** A depot that was last told that it could have a delta would wait for one for ever, and take no snapshot. */
     public boolean isMapCurrent() {
-        return map.newest().equals(env.newest()) && map.needsSnapshot() == peerNeedsSnapshot();
+        return map.newest().equals(env.announced()) && map.needsSnapshot() == peerNeedsSnapshot();
     }
 
     public void sendMap(boolean urgent) {
-        map = new MapAnnouncement(env.newest(), isMapIncomplete.getAsBoolean(), urgent, peerNeedsSnapshot());
+        map = new MapAnnouncement(env.announced(), isMapIncomplete.getAsBoolean(), urgent, peerNeedsSnapshot());
         mapMillis = env.nowMillis();
         positionBeforeMap = position;
         peer.send(map);
@@ -171,7 +171,9 @@ public final class OwnAnnouncements {
         // A scoped train names its cover only when it asks for a verdict.
         return peer.isScoped()
                 ? outbound.hasJudgedBelowCutoff()
-                : env.isBelowCutoff(outbound.heldBy(heard.announcement().newest()));
+                : !env.isScoped()
+                        && env.isBelowCutoff(
+                                outbound.heldBy(heard.announcement().newest()));
     }
 
     /** A lag's witness changes all the time, and is worth no heartbeat of its own. */

@@ -1,8 +1,8 @@
 package tideline.sync.link;
 
 import java.util.List;
-import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.sync.custody.Copies;
 import tideline.sync.host.Environment;
 import tideline.sync.model.Role;
 import tideline.sync.retention.Reclaimer;
@@ -62,7 +62,7 @@ public final class ReclaimExchange implements LinkFeature {
         if (asks) {
             askMillis = env.nowMillis() + reclaimer.intervalMillis();
             // The last map that it sent may cover a checkpoint that was taken since.
-            onPeerHolds(session.heldByPeer());
+            onPeerHolds(session.copies());
         }
         ClockMap reclaimed = env.store().reclaimed();
         if (link.role() == Role.TRAIN && (asks || !reclaimed.equals(sent))) {
@@ -79,8 +79,8 @@ public final class ReclaimExchange implements LinkFeature {
     }
 
     @Override
-    public void onPeerHolds(CausalContext held) {
-        reclaimer.noteHeld(link.name(), link.role() == Role.DEPOT, held);
+    public void onPeerHolds(Copies atPeer) {
+        reclaimer.noteHeld(link.name(), link.role() == Role.DEPOT, atPeer.writes());
     }
 
     private void holdIfAdvancing() {

@@ -20,7 +20,8 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         OWN_WRITES,
         LOST_WRITES,
         ROLL_CALL,
-        SIGNATURE;
+        SIGNATURE,
+        STRANDED;
 
         @Override
         public String toString() {
@@ -91,6 +92,16 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                 ("%s holds back writes from this train, because nobody has signed for them or for what they replace."
                                 + " If no other replica can bring them, run 'tideline accept-loss --trust %s' on %s")
                         .formatted(peer, self, peer));
+    }
+
+    public static Wait forStrandedCover(String depot) {
+        return new Wait(
+                Reason.STRANDED,
+                depot,
+                "it has seen writes that the depots have lost, and a scoped train cannot give them back, so its later writes stay parked at "
+                        + depot
+                        + ". If no full train or backup has them, export this train's records, start it on an empty folder, and run "
+                        + ACCEPT_LOSS + " on " + depot);
     }
 
     public static Wait forAnyDepot() {

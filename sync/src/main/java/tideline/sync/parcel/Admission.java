@@ -3,9 +3,11 @@ package tideline.sync.parcel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.log.outbox.Parcel;
+import tideline.record.Merge;
 import tideline.record.block.Block;
 import tideline.sync.commit.GroupCommitter;
 import tideline.sync.commit.RemoteBatch;
@@ -129,6 +131,7 @@ public final class Admission {
         List<Parked> candidates = parked.dueAt(env.nowMillis());
         var pass = new AdmissionPass(
                 env.outbox(),
+                this::mayAdmit,
                 held,
                 readable,
                 (long) READS_IN_A_PASS * env.tuning().readBytes());
@@ -143,6 +146,20 @@ public final class Admission {
                 log(result.admissible(), result.blind(), !result.isWhole());
             }
         });
+    }
+
+    /**
+     * A scoped train admits only its own parcels, and gets the rest from its depot. Nor can it tell what a blind write replaces
+     * outside its scope, which may have been wider when that write was made. From any thread.
+     */
+    private boolean mayAdmit(Parcel parcel) {
+        return !env.isScoped()
+                || (parcel.lastTags().heads().stream().allMatch(last -> Clock.isBound(last.clock(), env.name()))
+                        && (!parcel.isBlind()
+                                || parcel.blocks().stream()
+                                        .flatMap(block -> block.writes().stream())
+                                        .allMatch(write -> write.merge() == Merge.LATEST
+                                                || env.store().scope().contains(write.key()))));
     }
 
     private void log(List<Admissible> admissible, List<Admissible> blind, boolean hasMore) {

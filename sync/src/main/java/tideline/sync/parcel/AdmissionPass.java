@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.Tag;
@@ -32,6 +33,7 @@ final class AdmissionPass {
     record Result(List<Admissible> admissible, List<Admissible> blind, boolean isWhole) {}
 
     private final Outbox outbox;
+    private final Predicate<Parcel> isAllowed;
     private final CausalContext held;
     private final List<Admissible> admissible = new ArrayList<>();
 
@@ -44,9 +46,11 @@ final class AdmissionPass {
     private long bytesLeft;
 
     /** @param held is added to, as is the next */
-    AdmissionPass(Outbox outbox, CausalContext held, CausalContext readable, long mostBytes) {
+    AdmissionPass(
+            Outbox outbox, Predicate<Parcel> isAllowed, CausalContext held, CausalContext readable, long mostBytes) {
         this.readable = readable;
         this.outbox = outbox;
+        this.isAllowed = isAllowed;
         this.held = held;
         bytesLeft = mostBytes;
     }
@@ -73,7 +77,7 @@ final class AdmissionPass {
         if (held.covers(parked.lastTags())) {
             return true;
         }
-        if (!(read(parked.position()) instanceof Parcel parcel)) {
+        if (!(read(parked.position()) instanceof Parcel parcel) || !isAllowed.test(parcel)) {
             return false;
         }
         CausalContext grown = parcel.isBlind() ? readable : held;

@@ -57,6 +57,7 @@ public final class ParcelExchange implements LinkFeature {
             case ParcelMessage.Unsettled unsettled -> session.inbound().on(unsettled);
             case ParcelMessage.Offer offer -> receiver.on(offer);
             case ParcelMessage.ParcelAck ack -> sender.on(ack);
+            case ParcelMessage.Stranded stranded -> session.on(stranded);
         }
     }
 

@@ -38,8 +38,9 @@ final class ParcelPacker {
     /**
      * @param base the needs of the last parcel
      * @param next where the next packing should begin to read
+     * @param isLast whether it read to the end of the outbox
      */
-    record Packed(List<byte[]> parcels, TickSet writes, ClockMap base, long next) {}
+    record Packed(List<byte[]> parcels, TickSet writes, ClockMap base, long next, boolean isLast) {}
 
     /** Blocks that will go as one parcel. */
     private static final class Run {
@@ -98,12 +99,12 @@ final class ParcelPacker {
             Outbox.Read read = outbox.read(next, readBytes);
             for (Outbox.Entry entry : read.entries()) {
                 if (!add(entry.parcel(), isSuperseded)) {
-                    return finish(entry.position());
+                    return finish(entry.position(), false);
                 }
             }
             next = read.next();
         }
-        return finish(next);
+        return finish(next, next >= outbox.end());
     }
 
     /** False if some of it is wanted and does not fit. */
@@ -198,8 +199,8 @@ final class ParcelPacker {
         bytesLeft -= out.size() - Blocks.sizeBytes(parcel.blocks());
     }
 
-    private Packed finish(long next) {
+    private Packed finish(long next, boolean isLast) {
         endRun();
-        return new Packed(encoded, packed, base, next);
+        return new Packed(encoded, packed, base, next, isLast);
     }
 }

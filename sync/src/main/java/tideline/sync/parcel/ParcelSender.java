@@ -99,6 +99,9 @@ final class ParcelSender {
     private long restUntilMillis = Long.MIN_VALUE;
     private long reviewMillis = Long.MIN_VALUE;
 
+    /** Each of a scoped train's parcels has a map of the whole fleet, so once it has sent its backlog it lets writes gather. */
+    private long pacedUntilMillis = Long.MIN_VALUE;
+
     ParcelSender(
             Environment env,
             Session session,
@@ -136,7 +139,7 @@ final class ParcelSender {
         }
         boolean isDue = env.nowMillis() >= offerMillis;
         long revision = unsettled.revision() + parked.revision();
-        boolean isEager = sendsAll() || !parked.isEmpty();
+        boolean isEager = (sendsAll() || !parked.isEmpty()) && env.nowMillis() >= pacedUntilMillis;
         if (!isDue && !(isEager && revision != seenRevision)) {
             return;
         }
@@ -279,6 +282,7 @@ final class ParcelSender {
             peer.willSendWrites(env.log().extent().end());
             offer(writes, packed.parcels(), packed.base());
             lastSent = packed.writes();
+            pacedUntilMillis = env.isScoped() && packed.isLast() ? env.nowMillis() + INTERVAL_MILLIS : pacedUntilMillis;
             resends.noteSent(lastSent);
             return;
         }

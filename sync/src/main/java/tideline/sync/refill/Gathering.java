@@ -181,7 +181,7 @@ final class Gathering {
         Set<Session> up = new LinkedHashSet<>(linked);
         awaited.entrySet().removeIf(each -> {
             boolean isOver = isOver(each.getKey(), each.getValue(), up);
-            if (isOver && env.logged().covers(each.getValue().writes)) {
+            if (isOver && hasDelivered(each.getKey(), each.getValue())) {
                 heard.addAll(each.getValue().heard);
             }
             return isOver;
@@ -196,8 +196,12 @@ final class Gathering {
                         && up.stream().noneMatch(other -> other.name().equals(peer.name())));
         boolean maySayMore = isExpected
                 && (owesAnswer(source) || isTooEarlyToAsk(peer) || !peer.state().isBriefed());
-        return hasLostPatience(source.activeMillis)
-                || (!maySayMore && env.logged().covers(source.writes));
+        return hasLostPatience(source.activeMillis) || (!maySayMore && hasDelivered(peer, source));
+    }
+
+    /** A stranded train has handed over its parcels, and can give nothing else. */
+    private boolean hasDelivered(Session peer, Source source) {
+        return env.logged().covers(source.writes) || peer.inbound().isStranded();
     }
 
     private boolean isTooEarlyToAsk(Session peer) {

@@ -65,7 +65,7 @@ final class LastFetch {
             if (peer.mayBeUnableToServe()) {
                 awaited.remove(peer.name());
             } else if (!unlogged.isEmpty()) {
-                await(peer, unlogged.within(peer.heldByPeer()).lastTags());
+                await(peer, unlogged.within(peer.copies().writes()).lastTags());
             }
         }
         awaited.values().removeIf(env.logged()::covers);

@@ -81,7 +81,8 @@ final class LogRefill {
     private List<Block> storedPartOf(SalvagedLog.Remains segment) {
         List<Block> blocks = new ArrayList<>();
         for (Block block : segment.blocks()) {
-            long overlap = stored.overlap(block.ranges());
+            // A sparse block counts as missing, since it could serve no peer and cannot be cut to what the store holds.
+            long overlap = block.isSparse() ? 0 : stored.overlap(block.ranges());
             if (overlap == block.writeCount()) {
                 blocks.add(block);
             } else if (overlap > 0) {

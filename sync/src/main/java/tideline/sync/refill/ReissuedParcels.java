@@ -45,7 +45,7 @@ public final class ReissuedParcels {
                 // A peer that has logged an original may be sending it in a snapshot, and relies on its parcel here.
                 linked.get().stream()
                         .filter(peer -> !peer.mayBeUnableToServe())
-                        .forEach(peer -> gone.remove(peer.heldByPeer()));
+                        .forEach(peer -> gone.remove(peer.copies().writes()));
             }
             if (!gone.isEmpty()) {
                 env.runRetryable(Lane.COMMIT, "dropping reissued parcels", () -> discard(gone), _ -> env.changed());

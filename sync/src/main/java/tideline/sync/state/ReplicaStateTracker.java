@@ -211,6 +211,12 @@ public final class ReplicaStateTracker {
         }
         freshness.list(around, waits);
         memory.links().list(waits);
+        for (LinkedPeer depot : around.depots()) {
+            if (depot.callsThisStranded()) {
+                String name = depot.name();
+                waits.add(Pending.behind(Pending.ALREADY, () -> Wait.forStrandedCover(name)));
+            }
+        }
         if (cannotRecordLinks && !around.depots().isEmpty()) {
             waits.add(new Pending(OFFLINE, Pending.ALREADY, Wait::forRecordOfLinks));
         }

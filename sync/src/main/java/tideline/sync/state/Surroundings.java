@@ -36,6 +36,9 @@ public interface Surroundings {
         /** Whether it has only a snapshot to offer, and has said that its store is damaged. */
         boolean mayBeUnableToServe();
 
+        /** Whether it is a depot that has lost writes which this scoped train has seen. */
+        boolean callsThisStranded();
+
         /** When any byte last came. */
         long heardMillis();
 

@@ -68,11 +68,12 @@ record LinkedSurroundings(
         return env.isDepot() && !hasPeers() && memory.depots().isEmpty();
     }
 
-    /** The peers whose disks may stand in for this one: other depots, or if there are none, any train. */
+    /** The peers whose disks may stand in for this one: other depots, or if there are none, any full train. */
     List<Session> keepers() {
         return (isOnlyDepot() ? linked() : depots())
                 .stream()
-                        .filter(session -> !session.isSuperseded() && !session.hasUnsoundStore())
+                        .filter(session ->
+                                !session.link().isScoped() && !session.isSuperseded() && !session.hasUnsoundStore())
                         .toList();
     }
 

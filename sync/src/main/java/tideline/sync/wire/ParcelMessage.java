@@ -101,6 +101,19 @@ public sealed interface ParcelMessage extends Message.Tagged {
         }
     }
 
+    /** Tells a scoped train whether it has seen writes that every depot has lost, so that its parcels must stay parked. */
+    record Stranded(boolean isSo) implements ParcelMessage {
+        @Override
+        public int kind() {
+            return 4;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.flag(1, isSo);
+        }
+    }
+
     static ParcelMessage read(int kind, FieldReader in, ClockMap base) {
         return switch (kind) {
             case 1 -> new Unsettled(in.flag(1), readTicks(in, 2));
@@ -118,6 +131,7 @@ public sealed interface ParcelMessage extends Message.Tagged {
                         in.flag(5),
                         in.numberUpTo(6, Message.MAX_FRAME_BYTES),
                         in.flag(7));
+            case 4 -> new Stranded(in.flag(1));
             default -> throw new MalformedException("an unknown message about parcels");
         };
     }
