@@ -1,5 +1,5 @@
-# Example Prometheus alerts. Scrape /metrics with a read token, under job="tideline", and give each target a `role`
-# label. Trains vanish into tunnels as a matter of course, so only the depots need be scraped: each knows the whole fleet.
+# Prometheus alerts, for the job and the `role` label that prometheus.yml sets.
+# Trains vanish into tunnels as a matter of course, so only the depots need be scraped: each knows the whole fleet.
 # A depot that is cut off thinks more replicas silent than are, so a replica counts as silent only if every depot says so.
 groups:
   - name: tideline
@@ -53,7 +53,7 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $value }} depots get no news from {{ $labels.replica }}, and cannot see its trains. It is down, cut off, or of release 0.1.0."
+          summary: "{{ $value }} depots get no news from {{ $labels.replica }}, and cannot see its trains. It is down or cut off."
 
       - alert: TidelineDepotStraggling
         expr: count by (replica) (tideline_straggler)
@@ -129,11 +129,8 @@ groups:
         annotations:
           summary: "{{ $labels.peer }} gets no writes from {{ $labels.instance }} until it is upgraded. Its own still arrive."
 
-      # The release that speaks version 2 has no such metric, so it shows by its absence.
       - alert: TidelineDepotsOnDifferentVersions
-        expr: >-
-          count(count_values("version", tideline_link_version{role="depot"})) > 1
-          or count(tideline_link_version{role="depot"}) < count(tideline_disk_full{role="depot"})
+        expr: count(count_values("version", tideline_link_version{role="depot"})) > 1
         for: 1d
         labels: { severity: ticket }
         annotations:
@@ -174,13 +171,6 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is keeping old removals, so its store grows. See reclaiming.held_back_by in its status."
-
-      - alert: TidelineOldPeerAmidReclaiming
-        expr: tideline_peer_version < 3 and on (instance) tideline_reclaim_after_seconds
-        for: 1h
-        labels: { severity: ticket }
-        annotations:
-          summary: "{{ $labels.peer }} is too old for a whole snapshot, so it is refused once it has been away for longer than reclaim-after. Upgrade it."
 
       - alert: TidelineClockAhead
         expr: max(tideline_stamps_ahead_seconds) > 60
