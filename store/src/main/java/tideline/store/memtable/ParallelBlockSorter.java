@@ -55,14 +55,14 @@ public final class ParallelBlockSorter {
     public List<SortedRun> fold(List<Block> blocks) {
         List<SortedRun> runs = new ArrayList<>();
         List<List<Block>> shares = new ArrayList<>();
-        long shareBytes = SHARE_BYTES;
+        long shareBytes = 0;
         for (Block block : blocks) {
             if (take(block) instanceof SortedRun run) {
                 runs.add(run);
                 continue;
             }
             shareBytes += block.rawBytes();
-            if (shareBytes > SHARE_BYTES) {
+            if (shares.isEmpty() || shareBytes > SHARE_BYTES) {
                 shares.add(new ArrayList<>());
                 shareBytes = block.rawBytes();
             }
