@@ -144,9 +144,11 @@ public final class StorageAudit {
         List<Integer> truncated = numbers.subList(0, (int) (extent.start() - firstPosition));
         if (!truncated.isEmpty()) {
             WriteSet gone = WriteSet.of(truncated.stream().mapToInt(Integer::intValue));
-            ledger.requireWithin(gone, ledger.onSecondDisk(), "the log dropped writes that no peer has");
+            // A slice was never a copy, so nothing is lost with it.
+ledger.requireWithin(gone.minus(inSlices), ledger.onSecondDisk(), "the log dropped writes that no peer has");
             ledger.requireWithin(gone, ledger.onDepot(), "the log dropped writes that no depot has");
             inLog = inLog.minus(gone);
+inSlices = inSlices.minus(gone);
             truncated.clear();
             firstPosition = extent.start();
         }

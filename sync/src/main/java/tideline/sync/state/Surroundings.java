@@ -33,7 +33,7 @@ public interface Surroundings {
         @Nullable
         List<String> unheardDepots();
 
-        /** Whether it has only a snapshot to offer, and has said that its store is damaged. */
+        /** Whether it has only a snapshot to offer, and has said that its store is damaged or is a stranded train. */
         boolean mayBeUnableToServe();
 
         /** Whether it is a depot that has lost writes which this scoped train has seen. */

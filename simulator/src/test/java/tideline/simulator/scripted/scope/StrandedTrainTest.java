@@ -1,0 +1,87 @@
+package tideline.simulator.scripted.scope;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.range.Scope;
+import tideline.simulator.scripted.Script;
+import tideline.simulator.world.DiskImage;
+import tideline.simulator.world.Machine;
+import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Wait;
+
+/** Both depots lose settled writes, which a scoped train has seen and cannot give back. It has since made one of its own. */
+class StrandedTrainTest extends Script {
+    private List<Machine> depots;
+    private Machine train;
+
+    @BeforeEach
+    void addFleet() {
+        depots = addDepots(2);
+        train = fleet.addScopedTrain("train", Scope.parse(List.of("defects/D1")), "depot-1");
+    }
+
+    @RepeatedTest(SEEDS)
+    void theTrainSaysSoAndItsOwnWriteOutlivesItsFolder() {
+        fleet.converge();
+        rollBackBothDepots();
+
+        fleet.runUntil(this::isStranded);
+        assertEquals(ReplicaState.CATCHING_UP, train.state());
+        assertEquals(0, train.status().unsentWrites());
+        train.restore(DiskImage.blank());
+        train.start();
+        fleet.runFor(ofSeconds(10));
+        depots.getFirst().acceptLoss();
+
+        fleet.converge();
+        assertNotNull(read(depots.getLast(), "own"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotCanAcceptTheLossWhileTheTrainIsStillStranded() {
+        fleet.converge();
+        rollBackBothDepots();
+        fleet.runUntil(this::isStranded);
+
+        depots.getFirst().acceptLoss();
+
+        fleet.runUntil(() -> read(depots.getLast(), "own") != null);
+        assertTrue(isStranded());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aFullTrainThatBringsTheWritesBackEndsIt() {
+        Machine full = fleet.addTrain("full", "depot-1");
+        fleet.converge();
+        rollBackBothDepots();
+        Runnable exit = fleet.network().isolate(full);
+        fleet.runUntil(this::isStranded);
+
+        exit.run();
+
+        finish();
+    }
+
+    private void rollBackBothDepots() {
+        List<DiskImage> images = depots.stream().map(Machine::backUp).toList();
+        save(depots.getLast(), 20);
+        fleet.converge();
+        depots.getFirst().restore(images.getFirst());
+        depots.getLast().restore(images.getLast());
+        save(train, Op.PUT, Merge.KEEP, "own", Field.of("n", "1"));
+        depots.forEach(Machine::start);
+    }
+
+    private boolean isStranded() {
+        return train.status().waitingFor().stream().anyMatch(wait -> wait.reason() == Wait.Reason.STRANDED);
+    }
+}
