@@ -54,7 +54,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
     @Option(
             names = "--scopes",
-            description = "Give most trains a scope. It may be combined with --revocations or --damage.")
+            description = "Give most trains a scope. It may be combined with --revocations, --damage or --store.")
     boolean hasScopes;
 
     @Option(
@@ -121,7 +121,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private Simulation simulation() {
         if (runsStore) {
-            return Simulation.STORE;
+            return hasScopes ? Simulation.SCOPES_AND_STORE : Simulation.STORE;
         }
         if (addsWiderFaults) {
             return Simulation.WIDER;

@@ -145,10 +145,11 @@ public final class StorageAudit {
         if (!truncated.isEmpty()) {
             WriteSet gone = WriteSet.of(truncated.stream().mapToInt(Integer::intValue));
             // A slice was never a copy, so nothing is lost with it.
-ledger.requireWithin(gone.minus(inSlices), ledger.onSecondDisk(), "the log dropped writes that no peer has");
+            ledger.requireWithin(
+                    gone.minus(inSlices), ledger.onSecondDisk(), "the log dropped writes that no peer has");
             ledger.requireWithin(gone, ledger.onDepot(), "the log dropped writes that no depot has");
             inLog = inLog.minus(gone);
-inSlices = inSlices.minus(gone);
+            inSlices = inSlices.minus(gone);
             truncated.clear();
             firstPosition = extent.start();
         }

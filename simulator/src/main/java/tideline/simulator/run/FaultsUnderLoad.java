@@ -65,6 +65,10 @@ final class FaultsUnderLoad {
                 "a false alarm from %s: %s",
                 machine,
                 event));
+        fleet.listen((machine, event) -> Violation.unless(
+                !(event instanceof ReplicaEvent.ForkFound && machine.isScoped()) || fleet.mayHaveForked(machine),
+                "%s takes its writes for a fork",
+                machine));
         fleet.network().eavesdrop((_, _, message) -> {
             if (message instanceof Message.RangeDigest digest
                     && !digest.changed().isEmpty()) {

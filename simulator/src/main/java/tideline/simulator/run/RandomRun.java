@@ -9,8 +9,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tideline.log.LogLimits;
-import tideline.record.range.Scope;
-import tideline.simulator.model.Ledger;
 import tideline.simulator.world.Fleet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -33,9 +31,6 @@ final class RandomRun {
         ONE_WAY_RING,
         STAR
     }
-
-    private static final List<String> RANGES =
-            List.of("defects/D0", "defects/D1", "defects/D1..D2", "defects/D0..D4", "defects", "notes");
 
     private final Fleet fleet;
     private final RandomGenerator random;
@@ -221,22 +216,13 @@ final class RandomRun {
             String[] itsDepots = preferred.toArray(String[]::new);
             describe(
                     isScoped
-                            ? fleet.addScopedTrain("train-" + train, anyScope(), itsDepots)
+                            ? fleet.addScopedTrain("train-" + train, RandomScopes.any(random), itsDepots)
                             : fleet.addTrain("train-" + train, itsDepots));
         }
         if (hasScopes && depots.size() == 1) {
             // Only a full replica can be the second copy of a depot's writes.
             describe(fleet.addTrain("train-" + (trains + 1), depots.getFirst()));
         }
-    }
-
-    /** From none of the clients' records to all of them, and with or without those of a reverted machine. */
-    private Scope anyScope() {
-        List<String> ranges = new ArrayList<>(List.of(RANGES.get(random.nextInt(RANGES.size()))));
-        if (random.nextBoolean()) {
-            ranges.add(Ledger.FORKED_COLLECTION);
-        }
-        return Scope.parse(ranges);
     }
 
     private static List<String> peersOf(int depot, List<String> depots, Topology topology) {

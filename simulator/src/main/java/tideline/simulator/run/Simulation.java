@@ -23,7 +23,8 @@ public enum Simulation {
     /** The first three kinds of run, each with a {@link WiderFault} added. */
     WIDER(200),
     /** The shipped store as well. It needs a process to itself, in which the store's thresholds are shrunken. */
-    STORE(1_000);
+    STORE(1_000),
+    SCOPES_AND_STORE(1_000);
 
     private static final Set<Milestone> SHARED = EnumSet.of(
             Milestone.SNAPSHOT_INSTALLED,
@@ -36,6 +37,9 @@ public enum Simulation {
             Milestone.TRANSFER_STALE,
             Milestone.POWER_CUT_MID_WRITE,
             Milestone.WRITE_REFUSED);
+
+    private static final Set<Simulation> WITH_SCOPES =
+            EnumSet.of(SCOPES, SCOPES_AND_REVOCATIONS, SCOPES_AND_DAMAGE, SCOPES_AND_STORE);
 
     /** With this many, a milestone that was never reached means that the simulator has lost its teeth. */
     public final int enoughSeeds;
@@ -58,7 +62,8 @@ public enum Simulation {
             case SCOPES_AND_REVOCATIONS -> RandomRun.runWithScopes(fleet, true, false);
             case SCOPES_AND_DAMAGE -> RandomRun.runWithScopes(fleet, false, true);
             case WIDER -> RandomRun.runWithWiderFault(fleet);
-            case STORE -> StoreRun.run(fleet);
+            case STORE -> StoreRun.run(fleet, false);
+            case SCOPES_AND_STORE -> StoreRun.run(fleet, true);
         };
     }
 
@@ -71,7 +76,7 @@ public enum Simulation {
     }
 
     private boolean shouldReach(Milestone milestone) {
-        if (milestone.needsScopes() || this == SCOPES || this == SCOPES_AND_REVOCATIONS || this == SCOPES_AND_DAMAGE) {
+        if (milestone.needsScopes() || WITH_SCOPES.contains(this)) {
             return this == SCOPES
                     ? milestone.needsScopes()
                     : this == SCOPES_AND_DAMAGE && milestone == Milestone.BLIND_WRITE;
@@ -94,6 +99,7 @@ public enum Simulation {
             case SCOPES_AND_DAMAGE -> "bin/tideline simulate --scopes --damage";
             case WIDER -> "bin/tideline simulate --wider";
             case STORE -> "bin/tideline simulate --store";
+            case SCOPES_AND_STORE -> "bin/tideline simulate --scopes --store";
         };
     }
 }

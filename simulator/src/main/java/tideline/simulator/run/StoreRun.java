@@ -41,8 +41,10 @@ final class StoreRun {
     private final RandomGenerator random;
     private final StoreRunFocus focus;
     private final int reclaimAfterMillis;
+    private final boolean hasScopes;
 
-    private StoreRun(Fleet fleet) {
+    private StoreRun(Fleet fleet, boolean hasScopes) {
+        this.hasScopes = hasScopes;
         this.fleet = fleet;
         this.random = fleet.random();
         this.focus = StoreRunFocus.values()[random.nextInt(StoreRunFocus.values().length)];
@@ -54,7 +56,7 @@ final class StoreRun {
     }
 
     /** @throws Violation if a check fails */
-    static Fleet run(Fleet fleet) {
+    static Fleet run(Fleet fleet, boolean hasScopes) {
         Thresholds.shrink();
         try {
             Path folder = Files.isWritable(FOLDER_IN_MEMORY)
@@ -63,7 +65,7 @@ final class StoreRun {
             // As resources, so that a failure in the ending does not hide the one that caused it.
             try (Closeable _ = () -> FileTrees.delete(folder);
                     Closeable _ = () -> fleet.machines().forEach(Machine::kill)) {
-                new StoreRun(fleet).run(folder);
+                new StoreRun(fleet, hasScopes).run(folder);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -193,7 +195,12 @@ final class StoreRun {
             List<String> preferred = new ArrayList<>(depots);
             Collections.shuffle(preferred, random);
             chooseNextMachine();
-            trains.add(fleet.addTrain("train-" + train, preferred.toArray(String[]::new)));
+            String[] itsDepots = preferred.toArray(String[]::new);
+            // The first stays full, since a lone depot needs a second copy.
+            trains.add(
+                    hasScopes && train < count
+                            ? fleet.addScopedTrain("train-" + train, RandomScopes.any(random), itsDepots)
+                            : fleet.addTrain("train-" + train, itsDepots));
         }
         return trains;
     }

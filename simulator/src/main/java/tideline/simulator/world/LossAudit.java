@@ -53,8 +53,12 @@ record LossAudit(Fleet fleet, Ledger ledger) {
     }
 
     private WriteSet copiesOn(Stream<Machine> machines) {
-        return WriteSet.union(machines.distinct()
-                .map(machine -> machine.inLogOrStore().plus(KeptWrites.writesOf(KeptWrites.on(machine, ledger))))
-                .toList());
+        return WriteSet.union(machines.distinct().map(this::copiesOn).toList());
+    }
+
+    /** A scoped train may drop any settled write that it still has, and its store is no copy. */
+    private WriteSet copiesOn(Machine machine) {
+        WriteSet kept = KeptWrites.writesOf(KeptWrites.on(machine, ledger));
+        return machine.isScoped() ? ledger.needingParcels(kept) : kept.plus(machine.inLogOrStore());
     }
 }

@@ -113,6 +113,10 @@ public final class Revert {
         }
     }
 
+    boolean isOf(Machine other) {
+        return machine.equals(other);
+    }
+
     public void correctWallClock() {
         machine.jumpWallClock(setBackMillis);
     }

@@ -1,6 +1,5 @@
 package tideline.simulator.scripted.scope;
 
-import tideline.sync.model.SyncTuning;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -21,6 +20,7 @@ import tideline.simulator.world.Machine;
 import tideline.simulator.world.Revert;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.SyncTuning;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.ParcelMessage;
 import tideline.sync.wire.TrustMessage;
@@ -32,7 +32,7 @@ class ScopedUploadTest extends Script {
     @RepeatedTest(SEEDS)
     void aHealthyFleetParksNothingAndSendsNoMapForACommit() {
         fleet.tune(SyncTuning.DEFAULT);
-fleet.issueCertificates();
+        fleet.issueCertificates();
         List<Machine> depots = addDepots(3);
         Machine train = fleet.addScopedTrain("train", SCOPE, "depot-1");
         fleet.converge();
@@ -45,7 +45,7 @@ fleet.issueCertificates();
         fleet.runFor(ofSeconds(20));
 
         // Each second has 80 commits, a signed map for its slice, and at most one for what has settled.
-assertTrue(maps[0] <= 2 * 20 + 5, maps[0] + " maps");
+        assertTrue(maps[0] <= 2 * 20 + 5, maps[0] + " maps");
         assertEquals(0, parcels[0]);
         assertEquals(0, fleet.milestones().of(Milestone.PARCEL_ADMITTED));
         finish();
@@ -53,7 +53,7 @@ assertTrue(maps[0] <= 2 * 20 + 5, maps[0] + " maps");
 
     @RepeatedTest(SEEDS)
     void acrossAPartitionItsWritesAreParkedOnceASecondAndAdmittedWhenTheDepotsMeet() {
-fleet.tune(SyncTuning.DEFAULT);
+        fleet.tune(SyncTuning.DEFAULT);
         List<Machine> depots = addDepots(4);
         Machine train = crossAPartition(depots);
         Machine beyond = depots.get(2);
@@ -72,7 +72,6 @@ fleet.tune(SyncTuning.DEFAULT);
                 beyond.status().outbox().parkedWrites());
         assertEquals(List.of(), train.status().waitingFor());
         finish();
-        
     }
 
     @RepeatedTest(SEEDS)
