@@ -40,6 +40,13 @@ public final class RangeView implements View {
         return !key.collection().equals(Key.USERS) && ranges.contains(key);
     }
 
+    /** As {@link View#all}, for just some ranges, which here may include the users. It is not for clients. */
+    public static RecordCursor recordsWithin(View view, RangeSet ranges, @Nullable Key after) {
+        return ranges.isAll()
+                ? view.all(after)
+                : new RangeView(view, ranges).new Stretches(ranges, after == null ? new Key("", "") : after);
+    }
+
     @Override
     public RangeSet shownRanges() {
         return ranges;

@@ -1,5 +1,6 @@
 package tideline.sync.scrub;
 
+import tideline.record.range.RangeSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -61,7 +62,8 @@ final class ComparisonServer {
 
     private void answer(Peer peer, CompareRange request) {
         reading = true;
-        env.offloadOptional(Lane.BULK, "comparing", () -> digest(request), attempt -> {
+        RangeSet scope = peer.scope();
+        env.offloadOptional(Lane.BULK, "comparing", () -> digest(request, scope), attempt -> {
             Optional<RangeDigest> read = attempt.flatMap(digest -> digest);
             reading = false;
             if (waiting.remove(peer) == null) {
@@ -80,11 +82,11 @@ final class ComparisonServer {
         });
     }
 
-    private Optional<RangeDigest> digest(CompareRange request) {
+    private Optional<RangeDigest> digest(CompareRange request, RangeSet scope) {
         CachedCausalContext common = new CachedCausalContext(env.causalContext(request.map()));
         // Enough that the same range, which has grown a little here, still fits.
         long maxBytes = 2L * env.tuning().readBytes();
-        return store.read(view -> HashedRange.read(view, request.keys(), maxBytes, stored -> !stored.isWithin(common))
+        return store.read(view -> HashedRange.read(view, scope, request.keys(), maxBytes, stored -> !stored.isWithin(common))
                 .digest());
     }
 }

@@ -2,6 +2,8 @@ package tideline.sync.scrub;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import tideline.store.api.RangeView;
+import tideline.record.range.RangeSet;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -35,13 +37,13 @@ record HashedRange(KeyInterval keys, ClockMap map, List<Entry> entries, List<Lon
 
     record Entry(Key key, long hash) {}
 
-    /** Stops short of the end of {@code wanted} after about {@code maxBytes}. */
-    static HashedRange read(View view, KeyInterval wanted, long maxBytes, Predicate<StoredRecord> isChanged) {
+    /** Reads only what the replica that asks for the comparison keeps. Stops short of the end of {@code wanted} after about {@code maxBytes}. */
+    static HashedRange read(View view, RangeSet scope, KeyInterval wanted, long maxBytes, Predicate<StoredRecord> isChanged) {
         MessageDigest sha = Checksums.sha256();
         List<Entry> entries = new ArrayList<>();
         List<Long> changed = new ArrayList<>();
         long sizeBytes = 0;
-        try (RecordCursor cursor = view.all(wanted.after())) {
+        try (RecordCursor cursor = RangeView.recordsWithin(view, scope, wanted.after())) {
             while (cursor.next() && cursor.key() instanceof Key key && !wanted.endsBefore(key)) {
                 StoredRecord stored = cursor.stored();
                 sizeBytes += Math.max(LEAST_BYTES, stored.readThrough());
