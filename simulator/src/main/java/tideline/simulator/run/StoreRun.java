@@ -146,14 +146,15 @@ final class StoreRun {
         fleet.network().setUsualRoute(new NetworkRoute(oneOf(1, 25), oneOf(20, 20, 10_000), oneOf(256, 4_096)));
         int readBytes = oneOf(500, 1 << 20);
         fleet.tune(new SyncTuning(
-                oneOf(5, 1_000),
-                readBytes,
-                oneOf(256, 1 << 16),
-                0,
-                8,
-                2,
-                oneOf(0, 45_000),
-                readBytes == 500 ? oneOf(0, 2_000) : 0));
+                        oneOf(5, 1_000),
+                        readBytes,
+                        oneOf(256, 1 << 16),
+                        0,
+                        8,
+                        2,
+                        oneOf(0, 45_000),
+                        readBytes == 500 ? oneOf(0, 2_000) : 0)
+                .withLongGap(new SyncTuning.LongGap(20, 1_000)));
         fleet.prepareSnapshots(focus == StoreRunFocus.PREPARED_SNAPSHOTS || random.nextBoolean());
         // A value comes back from a band only if its record is made, deleted and left alone, all within seconds.
         boolean isFleeting = focus == StoreRunFocus.PREPARED_SNAPSHOTS && random.nextInt(4) > 0;

@@ -120,11 +120,14 @@ final class MemoryInstaller implements SnapshotInstaller {
     @Override
     public void addWrites(List<Block> blocks) {
         use();
-        for (Write write :
-                blocks.stream().flatMap(block -> block.writes().stream()).toList()) {
-            writes = writes.plus(ledger.numberOf(write));
-            records.merge(write.key(), RecordState.of(write), RecordState::merge);
-            highestStamp = Math.max(highestStamp, write.stamp());
+        for (Block block : blocks) {
+            for (Write write : block.writes()) {
+                writes = writes.plus(ledger.numberOf(write));
+                records.merge(write.key(), RecordState.of(write), RecordState::merge);
+            }
+            // The install checks that the records are what all of these add up to, within the store's scope.
+            writes = block.isSparse() ? writes.plus(ledger.coveredBy(block.ranges())) : writes;
+            highestStamp = Math.max(highestStamp, block.highestStamp());
         }
     }
 

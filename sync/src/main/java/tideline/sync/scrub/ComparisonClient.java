@@ -58,10 +58,15 @@ final class ComparisonClient {
         phase = new Reading(depots.get(env.host().random().nextInt(depots.size())));
         KeyInterval rest = new KeyInterval(after, null);
         int maxBytes = env.tuning().readBytes();
-        throttle.step(Lane.BULK, () -> store.read(view -> HashedRange.read(view, view.scope().stored(), rest, maxBytes, _ -> false)), read -> {
-            phase = phase instanceof Reading(Peer peer) && read.isPresent() ? ask(peer, read.get()) : new Idle();
-            return read.map(HashedRange::sizeBytes).orElse(0L);
-        });
+        throttle.step(
+                Lane.BULK,
+                () -> store.read(view -> HashedRange.read(view, view.scope().stored(), rest, maxBytes, _ -> false)),
+                read -> {
+                    phase = phase instanceof Reading(Peer peer) && read.isPresent()
+                            ? ask(peer, read.get())
+                            : new Idle();
+                    return read.map(HashedRange::sizeBytes).orElse(0L);
+                });
     }
 
     void on(Peer from, RangeDigest digest) {

@@ -1,12 +1,12 @@
 package tideline.sync.scrub;
 
-import tideline.record.range.RangeSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
+import tideline.record.range.RangeSet;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.model.KeyInterval;
@@ -86,7 +86,8 @@ final class ComparisonServer {
         CachedCausalContext common = new CachedCausalContext(env.causalContext(request.map()));
         // Enough that the same range, which has grown a little here, still fits.
         long maxBytes = 2L * env.tuning().readBytes();
-        return store.read(view -> HashedRange.read(view, scope, request.keys(), maxBytes, stored -> !stored.isWithin(common))
-                .digest());
+        return store.read(
+                view -> HashedRange.read(view, scope, request.keys(), maxBytes, stored -> !stored.isWithin(common))
+                        .digest());
     }
 }

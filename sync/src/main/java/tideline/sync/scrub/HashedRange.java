@@ -2,8 +2,6 @@ package tideline.sync.scrub;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import tideline.store.api.RangeView;
-import tideline.record.range.RangeSet;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -19,6 +17,8 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
 import tideline.record.entry.StoredRecord;
+import tideline.record.range.RangeSet;
+import tideline.store.api.RangeView;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.View;
 import tideline.sync.model.KeyInterval;
@@ -38,7 +38,8 @@ record HashedRange(KeyInterval keys, ClockMap map, List<Entry> entries, List<Lon
     record Entry(Key key, long hash) {}
 
     /** Reads only what the replica that asks for the comparison keeps. Stops short of the end of {@code wanted} after about {@code maxBytes}. */
-    static HashedRange read(View view, RangeSet scope, KeyInterval wanted, long maxBytes, Predicate<StoredRecord> isChanged) {
+    static HashedRange read(
+            View view, RangeSet scope, KeyInterval wanted, long maxBytes, Predicate<StoredRecord> isChanged) {
         MessageDigest sha = Checksums.sha256();
         List<Entry> entries = new ArrayList<>();
         List<Long> changed = new ArrayList<>();

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import tideline.sync.model.TransferPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -29,6 +28,7 @@ import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.SyncTuning;
+import tideline.sync.model.TransferPlan;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.ParcelMessage;
 
@@ -111,7 +111,7 @@ class SlicesTest extends Script {
     @RepeatedTest(SEEDS)
     void aSecondDepotThatCanLogNothingIsNotWaitedForWithoutEnd() {
         link();
-        other.limitDisk(0);
+        other.leaveRoomFor(0);
         for (int step = 0; step < 30; step++) {
             saveNext();
             fleet.runFor(ofSeconds(1));
@@ -193,7 +193,8 @@ class SlicesTest extends Script {
         runUntilCaughtUp(train);
 
         assertTrue(heard.stream()
-                .anyMatch(message -> message instanceof Message.PlanChosen chosen && chosen.plan() == TransferPlan.TAIL));
+                .anyMatch(
+                        message -> message instanceof Message.PlanChosen chosen && chosen.plan() == TransferPlan.TAIL));
         assertEquals(read(depot, "0.0"), read(train, "0.0"));
         finish();
     }
