@@ -26,7 +26,7 @@ public final class Supervisor implements AutoCloseable {
         while (true) {
             Throwable failure = server().awaitFailure();
             try {
-                if (!(isStoreDamage(failure) || isStoppedByQuota(failure)) || !restart(failure)) {
+                if (!(isStoreDamage(failure) || isMendedByOpening(failure)) || !restart(failure)) {
                     return failure;
                 }
             } catch (StartupException | RuntimeException worse) {
@@ -61,8 +61,9 @@ public final class Supervisor implements AutoCloseable {
                         && isStoreDamage(cause));
     }
 
-    /** RocksDB must then be opened again, and a full disk never ends the process. */
-    private static boolean isStoppedByQuota(Throwable failure) {
-        return failure instanceof StoreFailedException && failure.getCause() instanceof DiskFullException;
+    /** A quota stops RocksDB until it is opened again, and a full disk never ends the process. */
+    private static boolean isMendedByOpening(Throwable failure) {
+        return failure instanceof StoreFailedException failed
+                && (failed.isOfScratchFile() || failed.getCause() instanceof DiskFullException);
     }
 }

@@ -114,7 +114,7 @@ public final class RocksStore implements Store {
         this.deletionCompactor = new DeletionCompactor(memtables, host);
         this.overflows = new OverflowCompactor(memtables, deletionCompactor, host);
         this.sweeper = new TombstoneSweeper(memtables, lineage, overflows, deletionCompactor, host);
-        this.flusher = new BackgroundTask(host, "store-flush", this::flush);
+        this.flusher = new BackgroundTask(host, "store-flush", this::flushInBackground);
     }
 
     /** Opens the store in a folder, or makes an empty one there. */
@@ -193,7 +193,7 @@ public final class RocksStore implements Store {
     public void applyLocal(List<Write> writes, List<TickRanges> spans) {
         long highestStamp = writes.stream().mapToLong(Write::stamp).max().orElse(0);
         List<SortedRun> runs = List.of(WriteSorter.writes(writes));
-        List<SortedRun> kept = memtables.add(runs, applied -> applied.advance(spans, highestStamp));
+        List<SortedRun> kept = memtables.add(runs, false, applied -> applied.advance(spans, highestStamp));
         flushIfDue();
         memtables.listener().afterWrites(kept, false);
     }
@@ -466,16 +466,22 @@ public final class RocksStore implements Store {
         List<TickRanges> spans = blocks.stream().map(Block::ranges).toList();
         long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElse(0);
         List<SortedRun> runs = parallelBlockSorter.fold(blocks);
-        List<SortedRun> kept = memtables.add(runs, applied -> applied.advance(spans, highestStamp));
+        boolean spills = memtables.isTakingBacklog() && memtables.contents().freshBytes() >= budget.flushBytes() / 2;
+        List<SortedRun> kept = memtables.add(runs, spills, applied -> applied.advance(spans, highestStamp));
         flushIfDue();
         memtables.listener().afterWrites(kept, true);
     }
 
-    /** A backlog is gathered for longer: each row on disk then stands for more writes, and reads search fewer files. */
     private void flushIfDue() {
-        long dueBytes = memtables.isTakingBacklog() ? budget.backlogBytes() / 2 : budget.flushBytes();
-        if (memtables.contents().freshBytes() >= dueBytes) {
+        if (memtables.isFlushDue(budget)) {
             flusher.request();
+        }
+    }
+
+    /** It also runs once a minute, which must not cut a backlog's one flush in two. */
+    private void flushInBackground() {
+        if (!memtables.isSpilling() || memtables.isFlushDue(budget)) {
+            flush();
         }
     }
 }

@@ -106,6 +106,16 @@ public final class ByteWriter {
         return Arrays.copyOf(bytes, size);
     }
 
+    /** The buffer, with room for {@link Words} to write so many bytes after its size. {@link #growTo} takes those in. */
+    public byte[] withRoomFor(int more) {
+        reserve(more + Words.SLACK);
+        return bytes;
+    }
+
+    public void growTo(int laterSize) {
+        size = laterSize;
+    }
+
     /** Takes back all that was written since it had this size. */
     public void truncate(int earlierSize) {
         size = earlierSize;

@@ -88,7 +88,7 @@ public final class DecodedBlock {
         return lengthOf(firstCells[row]);
     }
 
-    /** Fields count from 0, in the order of the shape's names. */
+    /** Fields count from 0, in the order of the shape's names. The one after the last is where the values end. */
     public int valueOffset(int row, int field) {
         return offsets[firstCells[row] + 1 + field];
     }
@@ -96,6 +96,11 @@ public final class DecodedBlock {
     /** 0 where a patch removes the field, since no JSON is empty. */
     public int valueLength(int row, int field) {
         return lengthOf(firstCells[row] + 1 + field);
+    }
+
+    /** Of all the row's cells. */
+    public int textBytes(int row) {
+        return offsets[firstCells[row + 1]] - idOffset(row);
     }
 
     public int authorOffset(int row) {
@@ -166,7 +171,7 @@ public final class DecodedBlock {
     }
 
     long rawBytes(int row) {
-        long total = layout.rawBytesOfShape[shapeIndex(row)] + offsets[firstCells[row + 1]] - idOffset(row);
+        long total = layout.rawBytesOfShape[shapeIndex(row)] + textBytes(row);
         for (int i = replacements.firsts()[row]; i < replacements.firsts()[row + 1]; i++) {
             total += ReplacedLists.rawBytes(replacements.entries()[i]);
         }

@@ -13,7 +13,7 @@ public final class BlockEntries {
     private final List<Layout> layouts;
 
     /** What the versions of one shape share, provided that they set every field they name. */
-    private record Layout(int storedKind, int fields, byte[] names) {
+    record Layout(int storedKind, int fields, byte[] names) {
         static Layout of(WriteShape shape) {
             ByteWriter names = new ByteWriter();
             shape.names().forEach(name -> EntrySlice.of(name).writeTo(names));
@@ -22,6 +22,14 @@ public final class BlockEntries {
                             | (shape.hasAuthor() ? RecordVersion.HAS_AUTHOR : 0),
                     shape.names().size(),
                     names.toBytes());
+        }
+
+        boolean hasAuthor() {
+            return (storedKind & RecordVersion.HAS_AUTHOR) != 0;
+        }
+
+        boolean isLatestPatch() {
+            return (storedKind & ~RecordVersion.HAS_AUTHOR) == RecordVersion.LATEST;
         }
     }
 
@@ -41,7 +49,7 @@ public final class BlockEntries {
         long tick = decoded.tick(row);
         RecordVersion.writeHead(
                 layout.storedKind(), decoded.stamp(row), clock, tick, layout.names().length, valuesSize, out);
-        if ((layout.storedKind() & RecordVersion.HAS_AUTHOR) != 0) {
+        if (layout.hasAuthor()) {
             EntrySlice.write(decoded.text(), decoded.authorOffset(row), decoded.authorLength(row), out);
         }
         out.raw(layout.names());

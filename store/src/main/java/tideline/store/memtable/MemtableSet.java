@@ -25,8 +25,10 @@ import tideline.store.rocks.DiskView;
 import tideline.store.rocks.RangeCompaction;
 import tideline.store.rocks.RocksDatabase;
 import tideline.store.rocks.RowWriter;
+import tideline.store.rocks.RunFile;
 import tideline.store.rocks.StagedFiles;
 import tideline.store.row.KeyRange;
+import tideline.store.row.PackedRun;
 import tideline.store.row.SortedRun;
 import tideline.store.row.StoreListener;
 import tideline.store.snapshot.prepared.FlushSpool;
@@ -53,6 +55,7 @@ public final class MemtableSet implements AutoCloseable {
     private final Lineage lineage;
     private final WorkerPool workers;
     private final StoreHost host;
+    private final RunSpiller spiller;
     private final LongAdder appliedBytes = new LongAdder();
     private final AtomicLong installs = new AtomicLong();
     private volatile StoreState contents;
@@ -73,6 +76,7 @@ public final class MemtableSet implements AutoCloseable {
         this.workers = workers;
         this.database = database;
         this.lineage = lineage;
+        this.spiller = new RunSpiller(database, host);
         DiskView disk = database.diskView();
         try {
             contents = StoreState.of(disk);
@@ -99,14 +103,21 @@ public final class MemtableSet implements AutoCloseable {
         throw new IllegalStateException("the store is closed");
     }
 
-    /** Shows more runs, and the map that goes with them, at one instant. Returns what the scope has kept of them. */
-    public List<SortedRun> add(List<SortedRun> given, UnaryOperator<AppliedMaps> advance) {
+    /**
+     * Shows more runs, and the map that goes with them, at one instant. Returns what the scope has kept of them.
+     *
+     * @param spills whether they may leave the heap, which only one thread may ask
+     */
+    public List<SortedRun> add(List<SortedRun> given, boolean spills, UnaryOperator<AppliedMaps> advance) {
         Scope scope = contents().applied().scope();
         List<SortedRun> runs = given.stream().map(run -> run.within(scope)).toList();
         runs.forEach(run -> appliedBytes.add(run.inputBytes()));
         boolean hasUsers = runs.stream().anyMatch(run -> run.bytesIn(USERS) > 0);
+        List<Layer> layers = spills
+                ? spiller.spill(runs, contents().fresh())
+                : runs.stream().map(Layer::onHeap).toList();
         update(now -> {
-            StoreState next = now.adding(runs, advance.apply(now.applied()));
+            StoreState next = now.adding(layers, advance.apply(now.applied()));
             if (hasUsers) {
                 usersChangedAtStep = next.step();
             }
@@ -157,6 +168,22 @@ public final class MemtableSet implements AutoCloseable {
         return backlogUntilNanos - host.nanoTime() > 0;
     }
 
+    /** A backlog is gathered for longer: each row on disk then stands for more writes, and reads search fewer files. */
+    public boolean isFlushDue(MemtableBudget budget) {
+        StoreState now = contents();
+        return now.freshBytes() >= Math.max(budget.backlogBytes() / 2, isTakingBacklog() ? 0 : budget.flushBytes())
+                || (!isTakingBacklog() && now.unspilledBytes() >= budget.flushBytes())
+                || spiller.isFull(now.fresh());
+    }
+
+    /** Whether it is in the middle of a backlog that has outgrown the heap. */
+    public boolean isSpilling() {
+        StoreState now = contents();
+        return isTakingBacklog()
+                && now.flushing().isEmpty()
+                && now.runFiles().findAny().isPresent();
+    }
+
     public void finishCompaction() {
         whileIngesting(database::finishCompaction);
     }
@@ -177,6 +204,7 @@ public final class MemtableSet implements AutoCloseable {
 
     /** Waits for a flush that is under way, and makes another only if that one did not free enough. */
     public void flushWhileAbove(long heapBytes) {
+        spiller.requireSound();
         if (contents().heapBytes() > heapBytes) {
             whileIngesting(() -> {
                 if (contents().heapBytes() > heapBytes) {
@@ -307,7 +335,10 @@ public final class MemtableSet implements AutoCloseable {
         try {
             if (!closed) {
                 closed = true;
-                contents().disk().rows().release();
+                StoreState last = contents();
+                keepRunFiles(last);
+                last.runFiles().forEach(RunFile::release);
+                last.disk().rows().release();
                 database.close();
             }
         } finally {
@@ -327,7 +358,8 @@ public final class MemtableSet implements AutoCloseable {
         try (StagedFiles staging = database.stage()) {
             List<SortedRun> runs = start.runs();
             DiskView disk = start.disk().rows();
-            List<KeyRange> ranges = KeyRange.split(runs, filesFor(start.heapBytes()), host.random());
+            List<KeyRange> ranges = KeyRange.split(
+                    runs, filesFor(runs.stream().mapToLong(SortedRun::rowBytes).sum()), host.random());
             Optional<FlushSpool.Flush> copy = Optional.ofNullable(spool).flatMap(FlushSpool::startFlush);
             workers.forEach(ranges, flushThreads(), range -> {
                 staging.write(out -> new FlushRowWriter(disk, out, host.random()).writeAll(range.of(runs)));
@@ -336,6 +368,7 @@ public final class MemtableSet implements AutoCloseable {
             copy.ifPresent(spooled ->
                     spooled.commit(start.disk().flushed().map(), start.applied().map()));
             ingest(staging, start.applied(), (now, rows) -> now.afterFlush(rows, start));
+            start.runFiles().forEach(RunFile::release);
         }
     }
 
@@ -359,8 +392,16 @@ public final class MemtableSet implements AutoCloseable {
     private void replaceDisk(BiFunction<StoreState, DiskView, StoreState> change) {
         DiskView before = contents().disk().rows();
         DiskView after = database.diskView();
-        update(now -> change.apply(now, after));
+        update(now -> {
+            keepRunFiles(now);
+            return change.apply(now, after);
+        });
         before.release();
+    }
+
+    /** A view has a share only of its disk, which must therefore keep the files of all the runs that were shown with it. */
+    private static void keepRunFiles(StoreState last) {
+        last.runFiles().distinct().forEach(last.disk().rows()::keep);
     }
 
     /** Some small runs within a factor of four in size, if there are enough to be worth merging. */
@@ -368,7 +409,7 @@ public final class MemtableSet implements AutoCloseable {
         Map<Integer, List<Layer>> bySize = new HashMap<>();
         for (Layer layer : contents().fresh()) {
             long bytes = Math.max(LEAST_CLASS_BYTES, layer.run().sizeBytes());
-            if (bytes < MERGE_BELOW_BYTES) {
+            if (bytes < MERGE_BELOW_BYTES && !(layer.run() instanceof PackedRun)) {
                 List<Layer> crowd =
                         bySize.computeIfAbsent((Long.numberOfLeadingZeros(bytes) - 1) / 2, _ -> new ArrayList<>());
                 crowd.add(layer);

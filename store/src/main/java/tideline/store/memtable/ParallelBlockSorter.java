@@ -25,7 +25,7 @@ public final class ParallelBlockSorter {
     private final TombstoneWatch watch;
 
     /** Weak, since a block may yet be dropped as a duplicate or with its link. */
-    private final Map<Block, SortedRun> putBy = new WeakHashMap<>();
+    private final Map<Block, List<SortedRun>> putBy = new WeakHashMap<>();
 
     public ParallelBlockSorter(WorkerPool workers, long maxPutByBytes, TombstoneWatch watch) {
         this.watch = watch;
@@ -45,7 +45,7 @@ public final class ParallelBlockSorter {
         workers.forEach(large, block -> {
             if (hasRoom()) {
                 // Folding decodes the block, and that verifies it.
-                put(block, WriteSorter.blocks(List.of(block), watch));
+                put(block, WriteSorter.packed(List.of(block), watch));
             } else {
                 block.verify();
             }
@@ -57,8 +57,8 @@ public final class ParallelBlockSorter {
         List<List<Block>> shares = new ArrayList<>();
         long shareBytes = 0;
         for (Block block : blocks) {
-            if (take(block) instanceof SortedRun run) {
-                runs.add(run);
+            if (take(block) instanceof List<SortedRun> folded) {
+                runs.addAll(folded);
                 continue;
             }
             shareBytes += block.rawBytes();
@@ -68,22 +68,27 @@ public final class ParallelBlockSorter {
             }
             shares.getLast().add(block);
         }
-        runs.addAll(
-                shares.size() == 1
-                        ? List.of(WriteSorter.blocks(shares.getFirst(), watch))
-                        : workers.map(shares, share -> WriteSorter.blocks(share, watch)));
+        if (shares.size() == 1) {
+            runs.addAll(WriteSorter.packed(shares.getFirst(), watch));
+        } else {
+            workers.map(shares, share -> WriteSorter.packed(share, watch)).forEach(runs::addAll);
+        }
         return runs;
     }
 
     private synchronized boolean hasRoom() {
-        return putBy.values().stream().mapToLong(SortedRun::sizeBytes).sum() < maxPutByBytes;
+        return putBy.values().stream()
+                        .flatMap(List::stream)
+                        .mapToLong(SortedRun::sizeBytes)
+                        .sum()
+                < maxPutByBytes;
     }
 
-    private synchronized void put(Block block, SortedRun run) {
-        putBy.put(block, run);
+    private synchronized void put(Block block, List<SortedRun> runs) {
+        putBy.put(block, runs);
     }
 
-    private synchronized @Nullable SortedRun take(Block block) {
+    private synchronized @Nullable List<SortedRun> take(Block block) {
         return putBy.remove(block);
     }
 }

@@ -2,8 +2,11 @@ package tideline.store.memtable;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tideline.store.rocks.DiskView;
+import tideline.store.rocks.RunFile;
 import tideline.store.row.SortedRun;
 
 /**
@@ -18,12 +21,20 @@ public record StoreState(Disk disk, List<Layer> flushing, List<Layer> fresh, App
     /** @param step the last that brought anything in it */
     public record Disk(DiskView rows, AppliedMaps flushed, long step) {}
 
-    /** @param step the last that brought anything in it */
-    record Layer(SortedRun run, long step) {
+    /**
+     * @param step the last that brought anything in it
+     * @param file has the run's pages, if it is spilled. The layer has a share of it until it is flushed
+     */
+    record Layer(SortedRun run, long step, @Nullable RunFile file) {
+        static Layer onHeap(SortedRun run) {
+            return new Layer(run, 0, null);
+        }
+
         static Layer merge(List<Layer> parts) {
             return new Layer(
                     SortedRun.merge(parts.stream().map(Layer::run).toList()),
-                    parts.stream().mapToLong(Layer::step).max().orElseThrow());
+                    parts.stream().mapToLong(Layer::step).max().orElseThrow(),
+                    null);
         }
     }
 
@@ -56,9 +67,19 @@ public record StoreState(Disk disk, List<Layer> flushing, List<Layer> fresh, App
         return bytesOf(fresh) + bytesOf(flushing);
     }
 
-    StoreState adding(List<SortedRun> runs, AppliedMaps withThem) {
+    /** Of the fresh runs, without the indexes of those that are spilled. */
+    long unspilledBytes() {
+        return bytesOf(fresh.stream().filter(layer -> layer.file() == null).toList());
+    }
+
+    /** Once for each run that is spilled. */
+    Stream<RunFile> runFiles() {
+        return Stream.concat(flushing.stream(), fresh.stream()).map(Layer::file).filter(Objects::nonNull);
+    }
+
+    StoreState adding(List<Layer> more, AppliedMaps withThem) {
         List<Layer> layers = new ArrayList<>(fresh);
-        runs.forEach(run -> layers.add(new Layer(run, step + 1)));
+        more.forEach(layer -> layers.add(new Layer(layer.run(), step + 1, layer.file())));
         return new StoreState(disk, flushing, layers, withThem, step + 1);
     }
 

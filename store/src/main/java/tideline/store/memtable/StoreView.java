@@ -121,7 +121,7 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
     public <T> T read(KeyRange range, Function<RowCursor, T> reader) {
         requireOpen();
         try (DiskCursor onDisk = disk.cursor(range)) {
-            return reader.apply(withRuns(onDisk, range.from()));
+            return reader.apply(withRuns(onDisk, range));
         }
     }
 
@@ -140,10 +140,10 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
         return newer.toRecord() instanceof RecordState state && state.isAllBy(clock);
     }
 
-    private RowCursor withRuns(RowCursor onDisk, byte[] from) {
+    private RowCursor withRuns(RowCursor onDisk, KeyRange range) {
         List<SortedRun> runs = contents.runs();
         List<RowCursor> inputs = new ArrayList<>(List.of(onDisk));
-        runs.forEach(run -> inputs.add(run.cursor(from, null)));
+        inputs.addAll(range.cursorsIn(runs));
         return runs.isEmpty() ? onDisk : new MergedCursor(inputs);
     }
 
@@ -175,9 +175,10 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
                 return false;
             }
             if (open == null) {
-                DiskCursor onDisk = disk.cursor(new KeyRange(from, until()));
+                KeyRange rest = new KeyRange(from, until());
+                DiskCursor onDisk = disk.cursor(rest);
                 cursors.add(onDisk);
-                open = new OpenRows(withRuns(onDisk, from), onDisk);
+                open = new OpenRows(withRuns(onDisk, rest), onDisk);
             }
             if (!open.rows().next() || !open.rows().keyStartsWith(prefix)) {
                 close();

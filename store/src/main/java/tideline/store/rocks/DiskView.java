@@ -30,6 +30,7 @@ public final class DiskView {
     private final ReadOptions pointReads;
     private final ReadOptions scans;
     private final RefCounted refCounted;
+    private final Queue<RunFile> runFiles = new ConcurrentLinkedQueue<>();
 
     DiskView(RocksDB db, Options options, RefCounted database, DamageReports reports) {
         this.db = db;
@@ -43,6 +44,7 @@ public final class DiskView {
             scans.close();
             db.releaseSnapshot(snapshot);
             database.release();
+            runFiles.forEach(RunFile::release);
         });
     }
 
@@ -53,6 +55,12 @@ public final class DiskView {
 
     public void release() {
         refCounted.release();
+    }
+
+    /** Keeps a file that is read together with these rows for as long as they are. For one who has a share of both. */
+    public void keep(RunFile file) {
+        file.retain();
+        runFiles.add(file);
     }
 
     /** Null in a new database. */

@@ -120,10 +120,19 @@ public final class RocksDatabase implements AutoCloseable {
         refCounted.retain();
         return new StagedFiles(
                 rocksOptions.options(),
-                this::newFile,
+                () -> newFile(".sst"),
                 () -> host.random().nextLong(),
                 stagingFolder.resolveSibling(CACHE_FOLDER),
                 refCounted);
+    }
+
+    /** @param onFailure hears of a page that cannot be read */
+    public RunFile newRunFile(Consumer<StoreFailedException> onFailure) {
+        return new RunFile(newFile(".runs"), refCounted, onFailure);
+    }
+
+    public long freeBytes() {
+        return host.freeBytes(folder);
     }
 
     /**
@@ -333,8 +342,8 @@ public final class RocksDatabase implements AutoCloseable {
         throw new DiskFullException("no room to open the store for writing");
     }
 
-    private Path newFile() {
+    private Path newFile(String suffix) {
         host.beforeNewFile();
-        return stagingFolder.resolve(stagedFiles.incrementAndGet() + ".sst");
+        return stagingFolder.resolve(stagedFiles.incrementAndGet() + suffix);
     }
 }

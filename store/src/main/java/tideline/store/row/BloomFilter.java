@@ -1,20 +1,21 @@
 package tideline.store.row;
 
-import java.util.function.IntToLongFunction;
 import java.util.zip.CRC32C;
 
-/** A Bloom filter over a run's keys. A key's three bits share one word, so a test costs one cache miss. */
+/** A Bloom filter over a run's keys. A key's four bits share one word, so a test costs one cache miss. */
 final class BloomFilter {
-    private static final int KEYS_TO_A_WORD = 4;
-
     private final long[] words;
 
-    BloomFilter(int size, IntToLongFunction hashOfRow) {
-        words = new long[size / KEYS_TO_A_WORD + 1];
-        for (int row = 0; row < size; row++) {
-            long hash = hashOfRow.applyAsLong(row);
-            words[wordOf(hash)] |= bitsOf(hash);
-        }
+    BloomFilter(int keys, int bitsAKey) {
+        words = new long[(int) ((long) keys * bitsAKey / Long.SIZE) + 1];
+    }
+
+    void add(long hash) {
+        words[wordOf(hash)] |= bitsOf(hash);
+    }
+
+    long sizeBytes() {
+        return (long) Long.BYTES * words.length;
     }
 
     static long hash(byte[] bytes, int from, int until) {
@@ -32,6 +33,6 @@ final class BloomFilter {
     }
 
     private static long bitsOf(long hash) {
-        return (1L << (hash >>> 14)) | (1L << (hash >>> 20)) | (1L << (hash >>> 26));
+        return (1L << (hash >>> 8)) | (1L << (hash >>> 14)) | (1L << (hash >>> 20)) | (1L << (hash >>> 26));
     }
 }

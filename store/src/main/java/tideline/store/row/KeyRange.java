@@ -79,7 +79,23 @@ public record KeyRange(byte[] from, byte @Nullable [] until) {
 
     /** The rows that some runs have in this range, merged. */
     public RowCursor of(List<SortedRun> runs) {
-        return new MergedCursor(
-                runs.stream().map(run -> run.cursor(from, until)).toList());
+        List<RowCursor> cursors = cursorsIn(runs);
+        return cursors.size() == 1 ? cursors.getFirst() : new MergedCursor(cursors);
+    }
+
+    /** Cursors that have those rows between them. Packed runs share one, which never unpacks a patch that is outranked. */
+    public List<RowCursor> cursorsIn(List<SortedRun> runs) {
+        List<RowCursor> cursors = new ArrayList<>();
+        List<PackedRun> packed = new ArrayList<>();
+        for (SortedRun run : runs) {
+            switch (run) {
+                case PackedRun one -> packed.add(one);
+                case PlainRun plain -> cursors.add(plain.cursor(from, until));
+            }
+        }
+        if (!packed.isEmpty()) {
+            cursors.add(new UnpackingCursor(packed, this));
+        }
+        return cursors;
     }
 }

@@ -20,6 +20,7 @@ public final class OperandList {
 
     private final List<EntrySource> uncopied = new ArrayList<>(0);
     private ByteWriter entries = new ByteWriter(256);
+    private @Nullable ByteWriter scratch;
 
     public void add(EntrySource source) {
         if (hasRoomFor(source.sizeBytes())) {
@@ -69,7 +70,24 @@ public final class OperandList {
         }
     }
 
-    /** For the first bytes, which are not too many. */
+    /** A buffer for whoever fills this list, which has no use for it itself. */
+    ByteWriter scratch() {
+        if (scratch == null) {
+            scratch = new ByteWriter(256);
+        }
+        return scratch;
+    }
+
+    /** @param lasting the same entries, in a form that takes no memory */
+    void add(ByteWriter unpacked, EntrySource lasting) {
+        if (hasRoomFor(unpacked.size())) {
+            entries.raw(unpacked.buffer(), 0, unpacked.size());
+        } else {
+            uncopied.add(lasting);
+        }
+    }
+
+    /** For bytes that are not too many. */
     void start(byte[] bytes, int offset, int length) {
         entries.raw(bytes, offset, length);
     }

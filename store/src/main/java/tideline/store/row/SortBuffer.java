@@ -5,7 +5,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.record.merge.Entries;
 
 /**
- * Rows in any order, to be sorted and merged into a {@link SortedRun}. Memory is slow next to all else that happens here, so
+ * Rows in any order, to be sorted and merged into a {@link PlainRun}. Memory is slow next to all else that happens here, so
  * the keys are kept apart, where sorting finds them in the cache, and a buffer can be used again.
  */
 final class SortBuffer {

@@ -3,7 +3,7 @@ package tideline.store.row;
 import java.util.Arrays;
 import tideline.base.bytes.ByteWriter;
 
-/** Rows that come in order, with distinct keys, on their way to becoming a {@link SortedRun}. */
+/** Rows that come in order, with distinct keys, on their way to becoming a {@link PlainRun}. */
 final class SortedRunWriter {
     private final ByteWriter out;
     private int[] bounds;
@@ -30,11 +30,11 @@ final class SortedRunWriter {
     }
 
     /** Hands over the buffer, so no more may be added. */
-    SortedRun toRun(long inputBytes) {
+    PlainRun toRun(long inputBytes) {
         bounds[2 * size] = out.size();
         for (int i = 0; i <= 2 * size; i++) {
             out.fixedInt(bounds[i]);
         }
-        return new SortedRun(out.buffer(), bounds[2 * size], size, inputBytes);
+        return new PlainRun(out.buffer(), bounds[2 * size], size, inputBytes);
     }
 }

@@ -1,7 +1,9 @@
 package tideline.store.row;
 
+import java.util.ArrayList;
 import java.util.List;
 import tideline.base.budget.HeapShare;
+import tideline.base.budget.Thresholds;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.DecodedBlock;
@@ -12,8 +14,14 @@ import tideline.record.merge.Entries;
 
 /** Turns writes into runs. It reads nothing else, so blocks can be folded in any order and on any thread. */
 public final class WriteSorter {
-    private static final long MAX_KEPT_PILE_BYTES = Math.min(16 << 20, HeapShare.RUNS.bytes() / 35);
+    /** To grow a buffer anew for each full block costs a fifth of the sort. */
+    private static final long MAX_KEPT_PILE_BYTES = Math.min(16 << 20, HeapShare.RUNS.bytes() / 16);
+
     private static final ThreadLocal<SortBuffer> SPARE_PILE = ThreadLocal.withInitial(SortBuffer::new);
+    private static final ThreadLocal<PackingBuffer> SPARE_PACKING = ThreadLocal.withInitial(PackingBuffer::new);
+
+    /** Packed runs are never merged in memory, so smaller ones would leave a read too many to search. */
+    private static final int LEAST_PACKED_WRITES = Thresholds.of(3_000, 4);
 
     private WriteSorter() {}
 
@@ -41,6 +49,26 @@ public final class WriteSorter {
             SPARE_PILE.set(sortBuffer);
         }
         return run;
+    }
+
+    /**
+     * As {@link #blocks}, but packs the writes if there are enough of them. Any that are too large for that make a second
+     * run. It holds all the blocks decoded at once.
+     */
+    public static List<SortedRun> packed(List<Block> blocks, TombstoneListener watch) {
+        if (blocks.stream().mapToLong(Block::rowCount).sum() < LEAST_PACKED_WRITES) {
+            return List.of(blocks(blocks, watch));
+        }
+        List<DecodedBlock> decoded = blocks.stream().map(Block::decoded).toList();
+        decoded.forEach(block -> watch.note(block.allReplaced()));
+        long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElseThrow();
+        List<Write> tooLarge = new ArrayList<>();
+        PackingBuffer buffer = SPARE_PACKING.get();
+        PackedRun run = buffer.pack(decoded, highestStamp, tooLarge);
+        if (buffer.capacityBytes() > MAX_KEPT_PILE_BYTES) {
+            SPARE_PACKING.remove();
+        }
+        return tooLarge.isEmpty() ? List.of(run) : List.of(run, writes(tooLarge));
     }
 
     private static void add(DecodedBlock decoded, SortBuffer sortBuffer, TombstoneListener watch) {
