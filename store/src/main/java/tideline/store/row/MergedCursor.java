@@ -35,9 +35,9 @@ public final class MergedCursor extends RowCursor {
             row.raw(lowest.bytes(), lowest.keyFrom(), keySize);
         } else {
             row.raw(lowest.bytes(), lowest.keyFrom(), lowest.rowSize());
-            lowest = inputs.advance(lowest);
+            lowest = inputs.nextWithSameKey(lowest);
         }
-        for (; lowest != null && hasSameKey(lowest, keySize); lowest = inputs.advance(lowest)) {
+        for (; lowest != null; lowest = inputs.nextWithSameKey(lowest)) {
             if (!lowest.isInlineWithin(unreducedBytes - row.size())) {
                 join(lowest, keySize);
                 return true;
@@ -52,7 +52,7 @@ public final class MergedCursor extends RowCursor {
     private void join(RowCursor first, int keySize) {
         operands.clear();
         operands.start(row.buffer(), keySize, row.size() - keySize);
-        for (RowCursor input = first; input != null && hasSameKey(input, keySize); input = inputs.advance(input)) {
+        for (RowCursor input = first; input != null; input = inputs.nextWithSameKey(input)) {
             operands.add(input);
         }
         if (operands.large() instanceof StoredRecord large) {
@@ -62,9 +62,5 @@ public final class MergedCursor extends RowCursor {
             operands.reduceTo(row);
             show(row.buffer(), 0, keySize, row.size());
         }
-    }
-
-    private boolean hasSameKey(RowCursor other, int keySize) {
-        return Arrays.equals(row.buffer(), 0, keySize, other.bytes(), other.keyFrom(), other.stateFrom());
     }
 }

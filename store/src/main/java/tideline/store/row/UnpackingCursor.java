@@ -49,8 +49,8 @@ final class UnpackingCursor extends RowCursor {
             if (!isSettledByRank(item)) {
                 unpack(item);
             }
-            item = inputs.advance(item);
-        } while (item != null && Arrays.equals(row.buffer(), 0, keySize, item.bytes(), 0, item.keySize()));
+            item = inputs.nextWithSameKey(item);
+        } while (item != null);
         finishRow();
         return true;
     }
