@@ -64,6 +64,7 @@ What older pages call a *removal* is now a tombstone.
 - [Decoding and verifying blocks faster](decoding-blocks.md)
 - [A long backlog: from 4.5 to 9 million writes a second](long-backlogs.md)
 - [Looking for another quarter in the ten-minute catch-up](faster-catch-up.md)
+- [Packed runs, and one flush for a whole backlog](packed-runs.md)
 - [Waiting for a core](waiting-for-a-core.md)
 - [The clients of a train that is catching up](client-latency.md)
 - [What a live write costs](live-path.md)

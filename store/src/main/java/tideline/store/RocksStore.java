@@ -110,7 +110,7 @@ public final class RocksStore implements Store {
                 new ParallelBlockSorter(workers, budget.backlogBytes() * 2 / 3, liveValueCache.tombstones());
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
         this.database = WorkerPool.await(workers.supply(() -> RocksDatabase.open(folder, host)));
-        this.memtables = new MemtableSet(database, lineage, workers, host);
+        this.memtables = new MemtableSet(database, lineage, budget, workers, host);
         this.deletionCompactor = new DeletionCompactor(memtables, host);
         this.overflows = new OverflowCompactor(memtables, deletionCompactor, host);
         this.sweeper = new TombstoneSweeper(memtables, lineage, overflows, deletionCompactor, host);
@@ -374,7 +374,7 @@ public final class RocksStore implements Store {
 
     /** Whether large batches of remote writes have come in the last moments. */
     public boolean isTakingBacklog() {
-        return memtables.isTakingBacklog();
+        return memtables.schedule().isTakingBacklog();
     }
 
     public StoreHost host() {
@@ -460,27 +460,25 @@ public final class RocksStore implements Store {
     }
 
     private void show(List<Block> blocks) {
-        if (blocks.stream().mapToLong(Block::rawBytes).sum() >= budget.flushBytes() / 2) {
-            memtables.noteBacklog();
-        }
+        memtables
+                .schedule()
+                .noteBatch(blocks.stream().mapToLong(Block::rawBytes).sum());
         List<TickRanges> spans = blocks.stream().map(Block::ranges).toList();
         long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElse(0);
         List<SortedRun> runs = parallelBlockSorter.fold(blocks);
-        boolean spills = memtables.isTakingBacklog() && memtables.contents().freshBytes() >= budget.flushBytes() / 2;
-        List<SortedRun> kept = memtables.add(runs, spills, applied -> applied.advance(spans, highestStamp));
+        List<SortedRun> kept = memtables.add(runs, true, applied -> applied.advance(spans, highestStamp));
         flushIfDue();
         memtables.listener().afterWrites(kept, true);
     }
 
     private void flushIfDue() {
-        if (memtables.isFlushDue(budget)) {
+        if (memtables.schedule().isDue(memtables.contents())) {
             flusher.request();
         }
     }
 
-    /** It also runs once a minute, which must not cut a backlog's one flush in two. */
     private void flushInBackground() {
-        if (!memtables.isSpilling() || memtables.isFlushDue(budget)) {
+        if (!memtables.schedule().isPutOff(memtables.contents())) {
             flush();
         }
     }

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import tideline.base.budget.HeapShare;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.record.range.Scope;
@@ -12,6 +13,7 @@ import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
 import tideline.store.memtable.AppliedMaps;
 import tideline.store.memtable.HotRecordCache;
+import tideline.store.memtable.MemtableBudget;
 import tideline.store.memtable.MemtableSet;
 import tideline.store.memtable.StoreView;
 import tideline.store.rocks.RocksDatabase;
@@ -48,8 +50,12 @@ public record StoreInspection(ClockMap map, long records, Scope scope) {
     public static StoreInspection of(Path folder, Lineage lineage, LongConsumer progress) {
         StoreHost host = new SystemHost();
         try (WorkerPool workers = host.workers("inspect", 1);
-                MemtableSet memtables =
-                        new MemtableSet(RocksDatabase.openVerified(folder, host), lineage, workers, host);
+                MemtableSet memtables = new MemtableSet(
+                        RocksDatabase.openVerified(folder, host),
+                        lineage,
+                        MemtableBudget.forHeap(HeapShare.heapBytes()),
+                        workers,
+                        host);
                 View view = new StoreView(memtables.retain(), new HotRecordCache(0))) {
             long records = 0;
             for (RecordCursor all = view.all(null); all.nextRecord() != null; ) {

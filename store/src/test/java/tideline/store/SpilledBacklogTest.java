@@ -1,5 +1,6 @@
 package tideline.store;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -30,13 +31,14 @@ import tideline.store.work.SystemHost;
 /** A backlog whose runs have left the heap for a scratch file, held against a store that took it in small batches. */
 class SpilledBacklogTest {
     /** Every batch is a backlog, and a few would fill the heap. */
-    private static final MemtableBudget SMALL = new MemtableBudget(100 << 10, 6 << 20, 4 << 20);
+    private static final MemtableBudget SMALL = new MemtableBudget(1_300 << 10, 6 << 20, 4 << 20);
 
     /** Its clock stands still, and the flusher runs only when the test says so. */
     private static final class StillHost extends SystemHost {
         long nanos;
         long freeBytes = 1L << 40;
         boolean isFull;
+        boolean isBusy;
         boolean isFlushWanted;
         LongSupplier flusher = () -> 0;
 
@@ -58,6 +60,11 @@ class SpilledBacklogTest {
         @Override
         public long nanoTime() {
             return nanos;
+        }
+
+        @Override
+        public boolean isBusy() {
+            return isBusy;
         }
 
         @Override
@@ -103,11 +110,34 @@ class SpilledBacklogTest {
         assertEquals(1, runFiles().size());
         assertSameRecords();
 
-        host.nanos += 3_000_000_000L;
+        host.nanos += MINUTES.toNanos(1);
         host.flusher.getAsLong();
         assertEquals(store.applied(), store.flushed());
         assertEquals(List.of(), runFiles());
         assertSameRecords();
+    }
+
+    @Test
+    void aBusyMachinePutsTheFlushOffForAFewMinutes() {
+        host.isBusy = true;
+        receive(3);
+        host.nanos += MINUTES.toNanos(4);
+        host.flusher.getAsLong();
+        assertEquals(ClockMap.EMPTY, store.flushed());
+
+        host.nanos += MINUTES.toNanos(1);
+        host.flusher.getAsLong();
+        assertEquals(store.applied(), store.flushed());
+    }
+
+    @Test
+    void readersWhoPayMuchForItBringTheFlushForward() {
+        receive(3);
+        for (int scan = 0; scan < 20; scan++) {
+            TestReplica.export(store);
+        }
+        receive(1);
+        assertTrue(host.isFlushWanted);
     }
 
     @Test

@@ -85,6 +85,12 @@ public final class VirtualStoreHost implements StoreHost {
         return cpuNanos += nanosPerLook;
     }
 
+    /** For five seconds in every ten. */
+    @Override
+    public boolean isBusy() {
+        return Math.floorMod(nanoTime(), 10_000_000_000L) < 5_000_000_000L;
+    }
+
     @Override
     public RandomGenerator random() {
         return random;

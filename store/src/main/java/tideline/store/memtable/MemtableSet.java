@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
@@ -47,7 +46,6 @@ public final class MemtableSet implements AutoCloseable {
 
     private static final long LEAST_CLASS_BYTES = 512;
     private static final long LEAST_FILE_BYTES = Thresholds.of(12 << 20, 2_000);
-    private static final long BACKLOG_LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final KeyRange USERS = KeyRange.ofCollection(Key.USERS);
 
@@ -56,11 +54,11 @@ public final class MemtableSet implements AutoCloseable {
     private final WorkerPool workers;
     private final StoreHost host;
     private final RunSpiller spiller;
+    private final FlushSchedule schedule;
     private final LongAdder appliedBytes = new LongAdder();
     private final AtomicLong installs = new AtomicLong();
     private volatile StoreState contents;
     private final Lock ingesting;
-    private volatile long backlogUntilNanos;
     private volatile long usersChangedAtStep;
     private volatile boolean hasOverflows;
 
@@ -69,14 +67,15 @@ public final class MemtableSet implements AutoCloseable {
     private volatile @Nullable FlushSpool spool;
     private volatile Runnable beforeIngest = () -> {};
 
-    public MemtableSet(RocksDatabase database, Lineage lineage, WorkerPool workers, StoreHost host) {
+    public MemtableSet(
+            RocksDatabase database, Lineage lineage, MemtableBudget budget, WorkerPool workers, StoreHost host) {
         this.host = host;
         this.ingesting = host.newLock();
-        this.backlogUntilNanos = host.nanoTime();
         this.workers = workers;
         this.database = database;
         this.lineage = lineage;
         this.spiller = new RunSpiller(database, host);
+        this.schedule = new FlushSchedule(budget, spiller, host);
         DiskView disk = database.diskView();
         try {
             contents = StoreState.of(disk);
@@ -106,14 +105,14 @@ public final class MemtableSet implements AutoCloseable {
     /**
      * Shows more runs, and the map that goes with them, at one instant. Returns what the scope has kept of them.
      *
-     * @param spills whether they may leave the heap, which only one thread may ask
+     * @param areRemote whether this is the one thread that applies peers' writes, which alone may be spilled
      */
-    public List<SortedRun> add(List<SortedRun> given, boolean spills, UnaryOperator<AppliedMaps> advance) {
+    public List<SortedRun> add(List<SortedRun> given, boolean areRemote, UnaryOperator<AppliedMaps> advance) {
         Scope scope = contents().applied().scope();
         List<SortedRun> runs = given.stream().map(run -> run.within(scope)).toList();
         runs.forEach(run -> appliedBytes.add(run.inputBytes()));
         boolean hasUsers = runs.stream().anyMatch(run -> run.bytesIn(USERS) > 0);
-        List<Layer> layers = spills
+        List<Layer> layers = areRemote && schedule.spills(contents())
                 ? spiller.spill(runs, contents().fresh())
                 : runs.stream().map(Layer::onHeap).toList();
         update(now -> {
@@ -160,28 +159,8 @@ public final class MemtableSet implements AutoCloseable {
         beforeIngest = work;
     }
 
-    public void noteBacklog() {
-        backlogUntilNanos = host.nanoTime() + BACKLOG_LINGER_NANOS;
-    }
-
-    public boolean isTakingBacklog() {
-        return backlogUntilNanos - host.nanoTime() > 0;
-    }
-
-    /** A backlog is gathered for longer: each row on disk then stands for more writes, and reads search fewer files. */
-    public boolean isFlushDue(MemtableBudget budget) {
-        StoreState now = contents();
-        return now.freshBytes() >= Math.max(budget.backlogBytes() / 2, isTakingBacklog() ? 0 : budget.flushBytes())
-                || (!isTakingBacklog() && now.unspilledBytes() >= budget.flushBytes())
-                || spiller.isFull(now.fresh());
-    }
-
-    /** Whether it is in the middle of a backlog that has outgrown the heap. */
-    public boolean isSpilling() {
-        StoreState now = contents();
-        return isTakingBacklog()
-                && now.flushing().isEmpty()
-                && now.runFiles().findAny().isPresent();
+    public FlushSchedule schedule() {
+        return schedule;
     }
 
     public void finishCompaction() {
@@ -347,7 +326,7 @@ public final class MemtableSet implements AutoCloseable {
     }
 
     private void flushRuns() {
-        if (database.prepareForFlush(isTakingBacklog())) {
+        if (database.prepareForFlush(schedule.isTakingBacklog())) {
             replaceDisk(StoreState::afterRewrite);
         }
         StoreState start = update(StoreState::startingFlush);

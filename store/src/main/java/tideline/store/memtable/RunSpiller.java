@@ -3,6 +3,7 @@ package tideline.store.memtable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
 import tideline.base.disk.DiskFullException;
@@ -14,10 +15,7 @@ import tideline.store.row.PackedRun;
 import tideline.store.row.SortedRun;
 import tideline.store.work.StoreHost;
 
-/**
- * Moves a backlog's runs from the heap to a scratch file, where readers still see them. So the flush can wait until the
- * backlog is over, and then writes a record once however often it was changed. See journal/packed-runs.md.
- */
+/** Moves packed runs from the heap to a scratch file, where readers still see them, and bounds what waits there. */
 final class RunSpiller {
     /** About 30 million of the railway's writes, which a start after a crash would replay. */
     private static final long MOST_BYTES = Thresholds.of(1_200 << 20, 20_000);
@@ -30,6 +28,11 @@ final class RunSpiller {
 
     /** Beyond the room that the flush needs, which is at most what is spilled. */
     private static final long KEEP_FREE_BYTES = Thresholds.of(1 << 30, 2_000);
+
+    /** By then readers have spent about half as much on the runs as their flush will take. */
+    private static final int MOST_READS_OF_A_PAGE = 10;
+
+    private static final long LONGEST_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private final RocksDatabase database;
     private final StoreHost host;
@@ -45,15 +48,22 @@ final class RunSpiller {
         long bytes = 0;
         long keyBytes = 0;
         int runs = 0;
+        RunFile file = null;
         for (Layer layer : fresh) {
             if (layer.file() != null && layer.run() instanceof PackedRun run) {
+                file = layer.file();
                 bytes += run.rowBytes();
                 keyBytes += run.heaviestKeyBytes();
                 runs++;
             }
         }
-        return runs > 0
-                && (runs >= MOST_RUNS || bytes >= MOST_BYTES || keyBytes >= MOST_BYTES_OF_A_KEY || !hasRoomFor(bytes));
+        return file != null
+                && (runs >= MOST_RUNS
+                        || bytes >= MOST_BYTES
+                        || keyBytes >= MOST_BYTES_OF_A_KEY
+                        || file.readsOfMeanPage() >= MOST_READS_OF_A_PAGE
+                        || host.nanoTime() - file.madeNanos() >= LONGEST_NANOS
+                        || !hasRoomFor(bytes));
     }
 
     /**

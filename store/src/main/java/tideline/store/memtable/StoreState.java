@@ -69,7 +69,20 @@ public record StoreState(Disk disk, List<Layer> flushing, List<Layer> fresh, App
 
     /** Of the fresh runs, without the indexes of those that are spilled. */
     long unspilledBytes() {
-        return bytesOf(fresh.stream().filter(layer -> layer.file() == null).toList());
+        long bytes = 0;
+        for (Layer layer : fresh) {
+            bytes += layer.file() == null ? layer.run().sizeBytes() : 0;
+        }
+        return bytes;
+    }
+
+    /** Of the fresh runs, in files. */
+    long spilledBytes() {
+        long bytes = 0;
+        for (Layer layer : fresh) {
+            bytes += layer.file() == null ? 0 : layer.run().rowBytes();
+        }
+        return bytes;
     }
 
     /** Once for each run that is spilled. */

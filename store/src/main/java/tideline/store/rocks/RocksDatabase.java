@@ -128,7 +128,7 @@ public final class RocksDatabase implements AutoCloseable {
 
     /** @param onFailure hears of a page that cannot be read */
     public RunFile newRunFile(Consumer<StoreFailedException> onFailure) {
-        return new RunFile(newFile(".runs"), refCounted, onFailure);
+        return new RunFile(newFile(".runs"), host.nanoTime(), refCounted, onFailure);
     }
 
     public long freeBytes() {

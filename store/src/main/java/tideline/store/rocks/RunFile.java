@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import tideline.base.bytes.Checksums;
 import tideline.base.bytes.Words;
@@ -30,11 +32,15 @@ public final class RunFile implements PackedRun.PageSink {
     private final FileChannel channel;
     private final RefCounted shares;
     private final Consumer<StoreFailedException> onFailure;
+    private final long madeNanos;
+    private final LongAdder pagesRead = new LongAdder();
+    private final AtomicInteger pages = new AtomicInteger();
     private long end;
 
     /** @param onFailure hears of a page that cannot be read, on the thread that wanted it */
-    RunFile(Path path, RefCounted database, Consumer<StoreFailedException> onFailure) {
+    RunFile(Path path, long madeNanos, RefCounted database, Consumer<StoreFailedException> onFailure) {
         this.path = path;
+        this.madeNanos = madeNanos;
         this.onFailure = onFailure;
         try {
             channel = FileChannel.open(path, CREATE_NEW, READ, WRITE);
@@ -51,6 +57,14 @@ public final class RunFile implements PackedRun.PageSink {
                 database.release();
             }
         });
+    }
+
+    public long madeNanos() {
+        return madeNanos;
+    }
+
+    public long readsOfMeanPage() {
+        return pagesRead.sum() / Math.max(1, pages.get());
     }
 
     /** False if it has been deleted. */
@@ -79,6 +93,7 @@ public final class RunFile implements PackedRun.PageSink {
             throw RocksFailures.of(e);
         }
         end += length;
+        pages.addAndGet(checksums.length);
         return new Region(end - length, checksums);
     }
 
@@ -93,6 +108,7 @@ public final class RunFile implements PackedRun.PageSink {
 
         @Override
         public byte[] read(int page, int from, int until, byte[] spare) {
+            pagesRead.increment();
             int size = until - from;
             byte[] bytes = spare.length >= size + Words.SLACK ? spare : new byte[size + size / 16 + Words.SLACK];
             ByteBuffer into = ByteBuffer.wrap(bytes, 0, size);

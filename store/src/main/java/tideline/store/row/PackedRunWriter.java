@@ -11,8 +11,8 @@ final class PackedRunWriter {
     /** A read goes through half a page in each run that has its key. */
     static final int PAGE_BYTES = Thresholds.of(4 << 10, 100);
 
-    /** One read in thirty searches a run for nothing. */
-    private static final int FILTER_BITS_A_KEY = 8;
+    /** One read in fifty searches a run for nothing. */
+    private static final int FILTER_BITS_A_KEY = 10;
 
     private static final int MOST_HEADER_BYTES = 9;
 

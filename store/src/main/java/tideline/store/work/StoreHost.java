@@ -43,6 +43,9 @@ public interface StoreHost {
     /** What the calling thread has used. */
     long cpuNanos();
 
+    /** Whether the machine has lately had few cores to spare. Quick. */
+    boolean isBusy();
+
     /** For the calling thread. */
     RandomGenerator random();
 

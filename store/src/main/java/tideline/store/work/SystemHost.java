@@ -21,6 +21,7 @@ import tideline.base.disk.FileTrees;
 /** The machine that the store really runs on. */
 public class SystemHost implements StoreHost {
     private static final Logger LOG = LoggerFactory.getLogger(SystemHost.class);
+    private static final MachineLoad LOAD = new MachineLoad();
 
     @Override
     public WorkerPool workers(String name, int count) {
@@ -50,6 +51,11 @@ public class SystemHost implements StoreHost {
     @Override
     public long cpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public boolean isBusy() {
+        return LOAD.isBusy();
     }
 
     @Override
