@@ -1,6 +1,7 @@
 package tideline.lab.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -18,6 +20,7 @@ import java.util.List;
 import tideline.lab.workload.Ndjson;
 import tideline.record.Edit;
 import tideline.record.Key;
+import tideline.record.range.RangeSet;
 
 /**
  * A replica's HTTP API as any outsider sees it. Unlike the Java client it never retries a write or interprets a
@@ -96,14 +99,41 @@ public final class Api {
 
     /** The replica's own digest of all its records, which at full size takes minutes. */
     public JsonNode digest() throws IOException, InterruptedException {
-        return send(request("/v1/digest").timeout(DIGEST_TIMEOUT).build()).json();
+        return digest(RangeSet.ALL);
+    }
+
+    public JsonNode digest(RangeSet ranges) throws IOException, InterruptedException {
+        return send(request("/v1/digest" + asQuery(ranges))
+                        .timeout(DIGEST_TIMEOUT)
+                        .build())
+                .json();
+    }
+
+    /** An older release reports none. */
+    public RangeSet heldScope() throws IOException, InterruptedException {
+        JsonNode held = status().at("/scope/held");
+        return held.isMissingNode()
+                ? RangeSet.ALL
+                : RangeSet.parse(held.valueStream().map(JsonNode::asText).toList());
     }
 
     /** Hashes the whole export here, so that equal results do not rest on the replica's own digest. */
     public Fingerprint fingerprint() throws IOException, InterruptedException {
-        try (InputStream export = allowingPartial().stream("/v1/export")) {
+        return fingerprint(RangeSet.ALL);
+    }
+
+    public Fingerprint fingerprint(RangeSet ranges) throws IOException, InterruptedException {
+        try (InputStream export = allowingPartial().stream("/v1/export" + asQuery(ranges))) {
             return Fingerprint.of(export);
         }
+    }
+
+    private static String asQuery(RangeSet ranges) {
+        return ranges.isAll()
+                ? ""
+                : ranges.texts().stream()
+                        .map(range -> "scope=" + URLEncoder.encode(range, UTF_8))
+                        .collect(joining("&", "?", ""));
     }
 
     /** The body of a successful answer that may be long, or endless. The caller closes it. */

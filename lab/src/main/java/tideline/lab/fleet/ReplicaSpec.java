@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import tideline.record.range.RangeSet;
 import tideline.server.certs.CertificateAuthority;
 import tideline.server.certs.CertificateTerms;
 import tideline.sync.model.Role;
@@ -69,6 +70,13 @@ public record ReplicaSpec(
         return withFlags(trains.stream()
                 .flatMap(train -> Stream.of("--neighbour", text(train)))
                 .toArray(String[]::new));
+    }
+
+    public ReplicaSpec withScope(RangeSet scope) {
+        return scope.isAll()
+                ? this
+                : withFlags(
+                        scope.texts().stream().map(range -> "--scope=" + range).toArray(String[]::new));
     }
 
     public ReplicaSpec withTls(CertificateAuthority authority) throws IOException {

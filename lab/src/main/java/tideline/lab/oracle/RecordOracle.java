@@ -90,9 +90,10 @@ public final class RecordOracle {
         }
     }
 
-    /** Checks the whole sample, once writes have stopped and spread. Returns its size. */
+    /** Checks all of the sample that is in the replica's scope, once writes have stopped and spread. Returns its size. */
     public int check(Api replica) throws IOException, InterruptedException {
-        List<Key> keys = List.copyOf(records.keySet());
+        List<Key> keys =
+                records.keySet().stream().filter(replica.heldScope()::contains).toList();
         for (Key key : keys) {
             recordOf(key).check(read(replica, key));
         }

@@ -25,6 +25,9 @@ public final class HistoryCommand implements Callable<Integer> {
     @Option(names = "--assets", description = "How many assets are preloaded.")
     private int assets = 70_000_000;
 
+    @Option(names = "--shape", description = "The records: ${COMPLETION-CANDIDATES}.")
+    private RecordShape shape = RecordShape.RAILWAY;
+
     @Option(names = "--rate", description = "The fleet's writes a second.")
     private int rate = Workload.WRITES_PER_SECOND;
 
@@ -35,7 +38,7 @@ public final class HistoryCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         long seed = RandomGenerator.getDefault().nextLong(1L << 53);
         int minutes = (int) Units.duration(length).toMinutes();
-        HistoryPlan plan = new HistoryPlan(seed, assets, RecordShape.RAILWAY, rate, minutes);
+        HistoryPlan plan = new HistoryPlan(seed, assets, shape, rate, minutes);
         HistoryArchive.create(folder, plan);
         HistoryArchive.record(folder, plan);
         Progress.say("recorded %s", plan);

@@ -11,15 +11,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tideline.base.disk.FileDisk;
+import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.lab.measure.Parallel;
 import tideline.log.Log;
 import tideline.log.LogLimits;
 import tideline.record.block.Block;
+import tideline.record.range.RangeSet;
+import tideline.record.range.Scope;
 import tideline.store.RocksStore;
 import tideline.store.api.SnapshotChunk;
+import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
+import tideline.store.api.SnapshotRequest;
 import tideline.store.api.Store;
 import tideline.sync.wire.Membership;
 
@@ -150,6 +155,35 @@ public final class PreparedFolder implements AutoCloseable {
                 target.resolve("log"),
                 file -> file.toString().endsWith(".log") && !file.equals(open));
         share(source.resolve("store"), target.resolve("store"), PreparedFolder::isImmutableInStore);
+    }
+
+    /** Leaves a folder with only a scope's records, as if it had never held others. Its log must be empty. */
+    public static void narrow(Path folder, RangeSet ranges) throws IOException {
+        Scope scope = Scope.of(ranges);
+        Path narrowed = Files.createDirectories(folder.resolve("narrowed"));
+        var lineage = new Lineage();
+        try (var full = new PreparedFolder(folder, folder.getFileName().toString(), lineage);
+                RocksStore store = RocksStore.open(narrowed, lineage)) {
+            store.restrictTo(scope);
+            if (!full.map.isEmpty()) {
+                full.copyRanges(scope.stored(), store);
+            }
+        }
+        FileTrees.delete(folder.resolve("store"));
+        Files.move(narrowed, folder.resolve("store"));
+    }
+
+    private void copyRanges(RangeSet ranges, RocksStore target) {
+        var request = new SnapshotRequest(ClockMap.EMPTY, new byte[0], ClockMap.EMPTY, ranges);
+        try (SnapshotReader snapshot = store.readSnapshot(request);
+                SnapshotInstaller installer = target.stageSnapshot()) {
+            installer.begin(map);
+            for (SnapshotChunk chunk; (chunk = snapshot.nextChunk()) != null; ) {
+                installer.add(chunk.bytes());
+            }
+            installer.install(map);
+        }
+        target.finishCompaction();
     }
 
     @Override

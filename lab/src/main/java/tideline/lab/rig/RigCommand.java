@@ -133,7 +133,9 @@ public final class RigCommand implements Callable<Integer> {
         Scenario scenario = ScenarioText.parse(text, runSeed);
         LongFunction<Run> run = start -> new Run(name, text, runSeed, start, shared == null ? 1 : shared.hosts.size());
         Path folder = data == null ? Files.createTempDirectory("tideline-rig") : data;
-        return shared == null ? runAlone(scenario, run, folder) : runShare(scenario, run, folder, shared);
+        return shared == null
+                ? runAlone(scenario, runSeed, run, folder)
+                : runShare(scenario, runSeed, run, folder, shared);
     }
 
     private Releases releases(Scenario scenario) {
@@ -150,11 +152,12 @@ public final class RigCommand implements Callable<Integer> {
         return history == null ? null : new FolderPreparer(history);
     }
 
-    private int runAlone(Scenario scenario, LongFunction<Run> run, Path folder)
+    private int runAlone(Scenario scenario, long runSeed, LongFunction<Run> run, Path folder)
             throws IOException, InterruptedException, GeneralSecurityException {
         int firstPort = Ports.freeBlock(2 * scenario.layout().replicas().size());
         try (RigHost host = new RigHost(
                 scenario,
+                runSeed,
                 new Placement(List.of("127.0.0.1"), 0, firstPort, false, folder, releases(scenario), authority()),
                 preparer(scenario),
                 out,
@@ -170,7 +173,7 @@ public final class RigCommand implements Callable<Integer> {
         return exitCode;
     }
 
-    private int runShare(Scenario scenario, LongFunction<Run> run, Path folder, Shared shared)
+    private int runShare(Scenario scenario, long runSeed, LongFunction<Run> run, Path folder, Shared shared)
             throws IOException, InterruptedException, GeneralSecurityException {
         Placement placement = new Placement(
                 shared.hosts,
@@ -180,7 +183,7 @@ public final class RigCommand implements Callable<Integer> {
                 folder,
                 releases(scenario),
                 authority());
-        try (RigHost host = new RigHost(scenario, placement, preparer(scenario), out, console)) {
+        try (RigHost host = new RigHost(scenario, runSeed, placement, preparer(scenario), out, console)) {
             if (shared.timing.onlyPrepares) {
                 host.prepare();
                 console.println("The folders are ready in " + folder);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import tideline.record.Key;
 
 /**
  * How writes divide among the lines. Half of the lines are busy, and take five times the writes of the rest. Each writer
@@ -57,6 +58,20 @@ final class LineTraffic {
 
         private Region(int first) {
             lines = weighted(first, REGION_LINES);
+        }
+
+        IntStream lines() {
+            return IntStream.of(lines).distinct();
+        }
+
+        /** For an asset or a defect, whose id has its line after one letter. */
+        boolean has(Key key) {
+            int line = Integer.parseInt(key.id(), 1, 4, 10);
+            return lines().anyMatch(each -> each == line);
+        }
+
+        double shareOfWrites() {
+            return (double) lines.length / everywhere.length;
         }
 
         int drawLine(RandomGenerator random) {

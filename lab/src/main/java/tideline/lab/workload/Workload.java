@@ -1,12 +1,17 @@
 package tideline.lab.workload;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Edit;
+import tideline.record.range.RangeSet;
 
 /**
  * The railway workload: readings of track assets, and defects that crews log, amend and delete.
@@ -18,6 +23,16 @@ public final class Workload {
     public static final int WRITES_PER_SECOND = 30_000;
     public static final int LINES = 400;
     public static final int DEFAULT_ASSETS = 10_000_000;
+
+    private static final int STRETCHES = 20;
+
+    /** @param shareOfWrites from 0 to 1 */
+    public record Scope(RangeSet ranges, double shareOfWrites) {
+        public static final Scope FULL = new Scope(RangeSet.ALL, 1);
+
+        /** The targets for scoped trains hold for scopes with at most this share of the writes. */
+        public static final double MOST_USUAL_SHARE = 0.06;
+    }
 
     private final RecordShape shape;
     private final long seed;
@@ -78,6 +93,17 @@ public final class Workload {
                 region);
     }
 
+    /** The scope of a writer's train: its region's assets and defects, and all alerts. Only for the shape with lines. */
+    public Scope scopeOf(int writer) {
+        LineTraffic.Region region = Objects.requireNonNull(lines).drawRegion(random(writer));
+        Stream<String> ofLines = region.lines()
+                .boxed()
+                .flatMap(line ->
+                        Stream.of("assets/A%03d", "defects/D%03d").map(form -> String.format(Locale.ROOT, form, line)));
+        return new Scope(
+                RangeSet.parse(Stream.concat(ofLines, Stream.of("alerts")).toList()), region.shareOfWrites());
+    }
+
     /** The put that loads an asset before the fleet starts. */
     public Edit preloaded(int asset, long wallMillis) {
         return bodies.asset(asset, random(-1L - asset), wallMillis);
@@ -105,6 +131,20 @@ public final class Workload {
                 .toList();
         int first = 100 * RandomGenerator.getDefault().nextInt(stretches);
         return List.of(cuts.get(first), cuts.get(first + 100));
+    }
+
+    /** About this share of the assets and defects, in evenly spaced stretches. Only for shapes whose ids are numbers. */
+    public RangeSet stretches(double share) {
+        List<String> ranges = new ArrayList<>();
+        for (int i = 0; i < STRETCHES; i++) {
+            double from = (double) i / STRETCHES;
+            double to = (i + share) / STRETCHES;
+            ranges.add(
+                    "assets/" + bodies.assetId((int) (from * assets())) + ".." + bodies.assetId((int) (to * assets())));
+            ranges.add("defects/" + bodies.defectId((int) (from * defects())) + ".."
+                    + bodies.defectId((int) (to * defects())));
+        }
+        return RangeSet.parse(ranges);
     }
 
     public String hottestDefect() {

@@ -1,9 +1,12 @@
 package tideline.lab.workload;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tideline.lab.workload.CrewAction.Kind;
 import tideline.record.Edit;
+import tideline.record.Merge;
+import tideline.record.Op;
 
 /** One client's endless edits: half to records popular across the fleet, half along its track. For one thread. */
 public final class Writer {
@@ -31,7 +34,11 @@ public final class Writer {
     }
 
     public Edit next(long wallMillis) {
-        return bodies.edit(nextAction(), random, wallMillis);
+        Edit edit = bodies.edit(nextAction(), random, wallMillis);
+        // A scoped train refuses a keep delete of a record that it does not hold, and suggests this.
+        return edit.op() == Op.DELETE && region != null && !region.has(edit.key())
+                ? new Edit(Op.DELETE, Merge.LATEST, edit.key(), edit.fields(), List.of())
+                : edit;
     }
 
     CrewAction nextAction() {

@@ -2,6 +2,7 @@ package tideline.lab.bench.harness;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import tideline.lab.fleet.Api;
@@ -15,6 +16,7 @@ import tideline.lab.workload.RecordShape;
 import tideline.lab.workload.Workload;
 import tideline.lab.workload.Writer;
 import tideline.record.Key;
+import tideline.record.range.RangeSet;
 import tideline.sync.model.Role;
 
 /** The check that ends a run, once writes have stopped. */
@@ -30,7 +32,7 @@ public final class AgreementCheck {
 
     /**
      * Every replica must hold the same writes, show the same pages of records, and hold the sample as it was written.
-     * A few also compare digests of everything, unless the testbed does without.
+     * A few also compare digests of everything, unless the testbed does without. Every scoped replica compares its digest.
      */
     public static void check(Testbed testbed, BenchReport report) throws IOException, InterruptedException {
         List<Api> apis = testbed.replicas().stream().map(ReplicaProcess::api).toList();
@@ -38,19 +40,37 @@ public final class AgreementCheck {
         awaitSameWrites(apis);
         report.put(
                 "records_modelled", Parallel.map(apis, testbed.oracle()::check).getFirst());
-        report.put("records_compared", comparePages(testbed.workload(), apis));
-        if (testbed.comparesDigests() && apis.size() > 1) {
+        List<Api> full = new ArrayList<>();
+        for (Api api : apis) {
+            if (api.heldScope().isAll()) {
+                full.add(api);
+            }
+        }
+        report.put("records_compared", comparePages(testbed.workload(), full));
+        if (full.size() < apis.size()) {
+            List<Api> scoped = apis.stream().filter(api -> !full.contains(api)).toList();
+            Parallel.forEach(scoped, api -> compareScope(api, full.getFirst()));
+            report.put("scopes_digested", scoped.size());
+        }
+        if (testbed.comparesDigests() && full.size() > 1) {
             List<Api> few = testbed.replicas().stream()
+                    .filter(replica -> full.contains(replica.api()))
                     // The first depot, and then trains in preference to other depots.
                     .sorted(Comparator.comparing(replica -> replica.spec().role() == Role.DEPOT
                             && !replica.equals(testbed.replicas().getFirst())))
                     .limit(MOST_DIGESTS)
                     .map(ReplicaProcess::api)
                     .toList();
-            List<JsonNode> digests = Parallel.map(few, Api::digest);
+            List<JsonNode> digests = Parallel.map(few, api -> api.digest());
             WrongResult.unless(allEqual(digests), "the digests differ: %s", digests);
             report.put("records_digested", digests.getFirst().path("records").asLong());
         }
+    }
+
+    private static void compareScope(Api scoped, Api full) throws IOException, InterruptedException {
+        RangeSet scope = scoped.heldScope();
+        List<JsonNode> digests = Parallel.map(List.of(scoped, full), api -> api.digest(scope));
+        WrongResult.unless(allEqual(digests), "the digests of %s differ: %s", scope, digests);
     }
 
     /** Each page starts at a record that the workload might write. Returns how many records they held. */

@@ -37,7 +37,11 @@ public final class BenchClients {
         Workload workload = testbed.workload();
         this.api = api;
         this.oracle = testbed.oracle();
-        this.load = new LoadGenerator(workload, (group + 1) * Workload.WRITERS, writerCount, workload.seed() + group);
+        this.load = new LoadGenerator(workload, firstWriterOf(group), writerCount, workload.seed() + group);
+    }
+
+    public static int firstWriterOf(int group) {
+        return (group + 1) * Workload.WRITERS;
     }
 
     /** Has a depot take the whole fleet's writes, at the testbed's rate, until closed. */

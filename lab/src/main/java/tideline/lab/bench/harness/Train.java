@@ -1,8 +1,11 @@
 package tideline.lab.bench.harness;
 
+import java.io.IOException;
 import java.util.List;
 import tideline.lab.fleet.Api;
 import tideline.lab.fleet.ReplicaProcess;
+import tideline.lab.prepare.PreparedFolder;
+import tideline.record.range.RangeSet;
 import tideline.testkit.link.Direction;
 import tideline.testkit.link.LinkProxy;
 
@@ -14,6 +17,13 @@ public record Train(int number, ReplicaProcess replica, List<LinkProxy> links) {
 
     public Api api() {
         return replica.api();
+    }
+
+    /** Before it first starts. It also keeps the probes by which its lag is measured. */
+    public void narrowTo(RangeSet ranges) throws IOException {
+        RangeSet scope = ranges.union(RangeSet.parse(List.of("probes")));
+        PreparedFolder.narrow(replica.spec().data(), scope);
+        replica.respecify(spec -> spec.withScope(scope));
     }
 
     /** To the depot that it prefers. */

@@ -3,6 +3,7 @@ package tideline.lab.bench.storm;
 /**
  * One train's way from a restored link to {@code current}. All times are seconds since the link was restored.
  *
+ * @param shareOfWrites how much of what the fleet writes is in its scope, from 0 to 1
  * @param isCurrent false if the run gave up on the train after that many seconds
  * @param way {@code delta}, {@code compacted} or {@code snapshot}
  * @param depot where it was getting its writes at the end
@@ -10,6 +11,7 @@ package tideline.lab.bench.storm;
  */
 record Arrival(
         Trip trip,
+        double shareOfWrites,
         boolean isCurrent,
         double seconds,
         long bytesDown,

@@ -69,10 +69,13 @@ final class ArrivalWatch {
                     "%s said that it was current without %s",
                     train.replica().spec().name(),
                     heldByDepots);
-            oracle.checkEndOfHistory(train.api());
+            if (away.scope().ranges().isAll()) {
+                oracle.checkEndOfHistory(train.api());
+            }
         }
         return new Arrival(
                 away.trip(),
+                away.scope().shareOfWrites(),
                 isCurrent,
                 seconds,
                 bytesDown,

@@ -22,6 +22,9 @@ record Conditions(String real, String scaled) {
             scaled.add("links at " + LinkClass.plain(options.scale) + " of the rates shown");
         }
         (options.preload ? real : scaled).add(options.preload ? "assets preloaded" : "no preload");
+        if (options.scoped) {
+            real.add("scopes of 20 lines");
+        }
         if (forcesPreparing) {
             scaled.add("snapshots prepared eagerly");
         }

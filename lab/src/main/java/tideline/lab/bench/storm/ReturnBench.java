@@ -10,6 +10,7 @@ import tideline.lab.bench.harness.TestbedOptions;
 import tideline.lab.measure.BenchReport;
 import tideline.lab.measure.Progress;
 import tideline.lab.measure.WrongResult;
+import tideline.lab.workload.RecordShape;
 
 /** A depot's trains return by a timetable, while the fleet keeps writing. */
 abstract class ReturnBench extends Benchmark {
@@ -35,6 +36,9 @@ abstract class ReturnBench extends Benchmark {
     @Override
     protected void adjust(TestbedOptions testbed) {
         options.validate();
+        if (options.scoped) {
+            testbed.shape = RecordShape.LINES;
+        }
         testbed.rate = (int) Math.max(1, Math.round(testbed.rate * options.scale));
         testbed.assets = (int) Math.max(1, Math.round(testbed.assets * options.scale));
     }

@@ -44,7 +44,7 @@ final class ReturnFleet {
     private static final String PREPARE_EAGERLY = "tideline.prepareEagerly";
 
     /** A train that is cut off, and its own applications. */
-    record Away(Trip trip, Train train, BenchClients crew) {
+    record Away(Trip trip, Train train, BenchClients crew, Workload.Scope scope) {
         /** Its part of all the fleet's writes. Every tenth train is one of the busy writers. */
         double share() {
             return Workload.shareOf(trip.train(), Workload.WRITERS);
@@ -184,7 +184,8 @@ final class ReturnFleet {
     private void startTrains(List<Trip> trips, List<LinkClass> classes) throws IOException, InterruptedException {
         for (Trip trip : trips) {
             Train train = trainWith(trip.link());
-            away.add(new Away(trip, train, new BenchClients(testbed, train.api(), 1 + train.number(), 1)));
+            away.add(new Away(
+                    trip, train, new BenchClients(testbed, train.api(), 1 + train.number(), 1), scopeOf(train)));
         }
         for (LinkClass link : classes) {
             Train train = trainWith(link);
@@ -205,9 +206,18 @@ final class ReturnFleet {
         testbed.awaitPrepared();
     }
 
+    private Workload.Scope scopeOf(Train train) {
+        return options.scoped
+                ? testbed.workload().scopeOf(BenchClients.firstWriterOf(1 + train.number()))
+                : Workload.Scope.FULL;
+    }
+
     /** Its connections to both depots cross its one radio, and then that depot's link. */
     private Train trainWith(LinkClass link) throws IOException {
         Train train = testbed.trainOnSharedCores(List.of(home(), second()));
+        if (options.scoped) {
+            train.narrowTo(scopeOf(train).ranges());
+        }
         double down = link.downMegabits() * options.scale;
         double up = link.upMegabits() * options.scale;
         Bottleneck radio = new Bottleneck();

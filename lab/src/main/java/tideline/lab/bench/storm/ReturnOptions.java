@@ -25,6 +25,11 @@ final class ReturnOptions {
     boolean preload;
 
     @Option(
+            names = "--scoped",
+            description = "Each train holds only the alerts and its own 20 lines of the 400. Implies --shape LINES.")
+    boolean scoped;
+
+    @Option(
             names = "--give-up",
             converter = Time.class,
             defaultValue = "15m",

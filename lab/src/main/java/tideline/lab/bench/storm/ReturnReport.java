@@ -1,8 +1,10 @@
 package tideline.lab.bench.storm;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.lab.measure.BenchReport;
 import tideline.lab.measure.Distribution;
 import tideline.lab.workload.Ndjson;
+import tideline.lab.workload.Workload;
 
 /** A run's figures: all of them as JSON, and the main ones as a table of under 2,000 characters. */
 @SuppressWarnings("AnnotateFormatMethod")
@@ -47,11 +50,17 @@ final class ReturnReport {
         this.conditions = conditions;
         this.outcome = outcome;
         Map<LinkClass, List<Arrival>> byLink = new LinkedHashMap<>();
-        outcome.arrivals()
+        Map<Boolean, List<Arrival>> byBusyScope = outcome.arrivals().stream()
+                .collect(partitioningBy(
+                        each -> options.scoped && each.shareOfWrites() > Workload.Scope.MOST_USUAL_SHARE));
+        requireNonNull(byBusyScope.get(false))
                 .forEach(each -> byLink.computeIfAbsent(each.trip().link(), _ -> new ArrayList<>())
                         .add(each));
         byLink.forEach((link, arrivals) ->
                 groups.addFirst(new Group(link.label(), arrivals, outcome.lags().get(link))));
+        if (byBusyScope.get(true) instanceof List<Arrival> busy && !busy.isEmpty()) {
+            groups.add(new Group("over 6%", busy, null));
+        }
         if (groups.size() > 1) {
             groups.add(new Group("all", outcome.arrivals(), null));
         }
@@ -173,6 +182,7 @@ final class ReturnReport {
         report.put("current", arrival.isCurrent()).put("seconds", arrival.seconds());
         report.put("floor_seconds", floorSeconds(arrival)).put("mb", arrival.bytesDown() / 1e6);
         report.put("own_writes_seconds", arrival.upload().seconds()).put("cpu_seconds", arrival.cpuSeconds());
+        report.put("percent_of_writes", 100 * arrival.shareOfWrites());
         report.put("came", arrival.way()).put("from", arrival.depot());
     }
 

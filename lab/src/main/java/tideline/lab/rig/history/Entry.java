@@ -107,6 +107,12 @@ public sealed interface Entry {
             @Nullable String depot,
             Usage usage) implements Entry {}
 
+    /** A full replica's export of a train's scope was hashed too. */
+    record SettledInScope(String who, long at, String train, Fingerprint fingerprint) implements Entry {}
+
+    /** A train's scope takes this share of the fleet's writes. */
+    record Scoped(String who, long at, double shareOfWrites) implements Entry {}
+
     /** What all hosts of one run have in common. */
     record Run(String name, String scenarioText, long seed, long startEpochMillis, int hosts) {}
 

@@ -22,11 +22,16 @@ final class FeedFollower {
     private final RunContext context;
     private final HostedReplica member;
     private final Map<String, Long> lastTickOf = new HashMap<>();
+
+    /** Its feed leaves out the ticks of other ranges, so only their order can be checked. */
+    private final boolean isScoped;
+
     private int changes;
 
     FeedFollower(RunContext context, HostedReplica member) {
         this.context = context;
         this.member = member;
+        this.isScoped = context.scenario().scoped().contains(member.name());
     }
 
     /** Runs until interrupted. */
@@ -41,8 +46,8 @@ final class FeedFollower {
 
     private void follow() throws InterruptedException {
         lastTickOf.clear();
-        try (var feed =
-                new BufferedReader(new InputStreamReader(member.api().stream("/v1/changes?from=oldest"), UTF_8))) {
+        try (var feed = new BufferedReader(new InputStreamReader(
+                member.api().stream("/v1/changes?from=oldest" + (isScoped ? "&within=scope" : "")), UTF_8))) {
             String event = "";
             String data = "";
             for (String line; (line = feed.readLine()) != null; ) {
@@ -70,7 +75,7 @@ final class FeedFollower {
             long tick = TagText.tickOf(tag);
             Long last = lastTickOf.put(TagText.clockOf(tag), tick);
             changes++;
-            if (last != null && tick != last + 1) {
+            if (last != null && (isScoped ? tick <= last : tick != last + 1)) {
                 record(tag + " came after tick " + last);
             } else if (changes == CHANGES_PER_ENTRY) {
                 record(null);

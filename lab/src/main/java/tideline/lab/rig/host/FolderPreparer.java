@@ -9,6 +9,7 @@ import java.util.List;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.prepare.HistoryArchive;
 import tideline.lab.prepare.HistoryReplay;
+import tideline.lab.prepare.PreparedFolder;
 import tideline.lab.rig.scenario.Scenario;
 import tideline.lab.workload.Workload;
 import tideline.sync.model.Role;
@@ -65,6 +66,10 @@ public final class FolderPreparer {
         if (spec.role() == Role.DEPOT) {
             replay.depot(spec.data(), spec.name(), historyEndMillis);
         } else {
+            if (scenario.scoped().contains(spec.name())) {
+                PreparedFolder.narrow(
+                        spec.data(), scenario.scopeOf(spec.name(), workload()).ranges());
+            }
             int gapMinutes = scenario.gapMinutes().getOrDefault(spec.name(), 0);
             replay.train(spec.data(), spec.name(), 0, archive.plan().partsBefore(gapMinutes));
         }

@@ -14,6 +14,7 @@ import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 import tideline.lab.rig.scenario.Layout;
 import tideline.lab.rig.scenario.Scenario;
+import tideline.lab.workload.Workload;
 import tideline.server.certs.CertificateAuthority;
 import tideline.sync.model.Role;
 import tideline.testkit.link.LinkProxy;
@@ -44,7 +45,7 @@ public record Placement(
     }
 
     /** This host's replicas, wired but not started. */
-    List<HostedReplica> members(Scenario scenario) throws IOException {
+    List<HostedReplica> members(Scenario scenario, Workload workload) throws IOException {
         List<List<String>> shares = scenario.layout().shareOut(hosts.size(), depotsAlone);
         Map<String, InetSocketAddress> addresses = new HashMap<>();
         for (int host = 0; host < hosts.size(); host++) {
@@ -65,7 +66,9 @@ public record Placement(
                 links.forEach(link -> link.proxy().cut()); // Or it would catch up before the timeline begins.
             }
             int port = Objects.requireNonNull(addresses.get(name)).getPort();
-            members.add(new HostedReplica(new ReplicaProcess(spec(name, port, links, scenario)), links, releases));
+            ReplicaSpec spec = spec(name, port, links, scenario)
+                    .withScope(scenario.scopeOf(name, workload).ranges());
+            members.add(new HostedReplica(new ReplicaProcess(spec), links, releases));
         }
         return members;
     }

@@ -1,13 +1,17 @@
 package tideline.lab.rig.host;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import tideline.lab.fleet.Fingerprint;
+import tideline.lab.measure.Parallel;
 import tideline.lab.rig.history.Entry.Glanced;
 import tideline.lab.rig.history.Entry.Request;
 import tideline.lab.rig.history.Entry.Scanned;
 import tideline.lab.rig.history.Entry.Settled;
+import tideline.lab.rig.history.Entry.SettledInScope;
 import tideline.lab.rig.scenario.Scenario;
 
 /** The clients that read from one replica: one glances at the beacons, one scans probes, and one waits for the end. */
@@ -78,13 +82,25 @@ final class ReadClient {
         }
         long at = context.now();
         try {
-            context.record().add(new Settled(member.name(), at, member.api().fingerprint()));
+            List<String> owners = new ArrayList<>(context.scenario().comparedWith(member.name()));
+            owners.add(member.name());
+            Parallel.forEach(owners, owner -> recordExport(owner, at));
         } catch (IOException e) {
             caller.failed(at, true, "the export failed: " + e);
         }
         for (String writer : writers) {
             scan(writer, true);
         }
+    }
+
+    /** Hashes this replica's copy of the records that it, or a scoped train, is compared by. */
+    private void recordExport(String owner, long at) throws IOException, InterruptedException {
+        Fingerprint export = member.api().fingerprint(context.scenario().exportOf(owner, context.workload()));
+        context.record()
+                .add(
+                        owner.equals(member.name())
+                                ? new Settled(owner, at, export)
+                                : new SettledInScope(member.name(), at, owner, export));
     }
 
     private Optional<Glanced> glance() throws InterruptedException {

@@ -15,6 +15,7 @@ import tideline.lab.rig.history.Entry;
 import tideline.lab.rig.history.Entry.Did;
 import tideline.lab.rig.history.Entry.Joined;
 import tideline.lab.rig.history.Entry.Run;
+import tideline.lab.rig.history.Entry.Scoped;
 import tideline.lab.rig.history.RecordFile;
 import tideline.lab.rig.scenario.Action;
 import tideline.lab.rig.scenario.Scenario;
@@ -31,6 +32,7 @@ public final class RigHost implements AutoCloseable {
     private static final long FLEET_FORMING_MILLIS = 30_000;
 
     private final Scenario scenario;
+    private final Workload workload;
     private final Placement placement;
     private final @Nullable FolderPreparer preparer;
     private final PrintWriter progress;
@@ -40,6 +42,7 @@ public final class RigHost implements AutoCloseable {
     /** @param preparer null unless the scenario starts from a history */
     public RigHost(
             Scenario scenario,
+            long seed,
             Placement placement,
             @Nullable FolderPreparer preparer,
             Path records,
@@ -49,7 +52,8 @@ public final class RigHost implements AutoCloseable {
         this.placement = placement;
         this.preparer = preparer;
         this.progress = progress;
-        this.members = placement.members(scenario);
+        this.workload = preparer != null ? preparer.workload() : scenario.load().workload(seed);
+        this.members = placement.members(scenario, workload);
         this.record = new RecordFile(records, placement.name());
     }
 
@@ -105,8 +109,16 @@ public final class RigHost implements AutoCloseable {
                         entry -> entry instanceof Joined joined && !joined.run().equals(run))) {
             throw new IllegalArgumentException("the output folder holds an unfinished record of another run");
         }
-        RunContext context = new RunContext(run, scenario, record);
+        RunContext context = new RunContext(run, scenario, workload, record);
         record.add(new Joined(placement.name(), context.now(), run, HostMachine.describe()));
+        for (HostedReplica member : members) {
+            if (scenario.scoped().contains(member.name())) {
+                record.add(new Scoped(
+                        member.name(),
+                        context.now(),
+                        scenario.scopeOf(member.name(), workload).shareOfWrites()));
+            }
+        }
         return context;
     }
 
@@ -148,16 +160,13 @@ public final class RigHost implements AutoCloseable {
     }
 
     private void play(RunContext context, long from) throws IOException, InterruptedException {
-        Workload workload = preparer != null
-                ? preparer.workload()
-                : new Workload(context.run().seed(), scenario.load().assets());
         List<String> everyone = scenario.layout().replicas();
         List<Job> endings = new ArrayList<>();
         try (TaskGroup tasks = new TaskGroup()) {
             tasks.startEndless(() -> HostMachine.keepSampling(context, placement.name()));
             for (HostedReplica member : members) {
                 FaultInjector injector = new FaultInjector(context, member);
-                WriteClient writer = new WriteClient(context, member, workload);
+                WriteClient writer = new WriteClient(context, member);
                 ReadClient reader = new ReadClient(context, member);
                 CostSampler sampler = new CostSampler(context, member, writer, reader);
                 tasks.start(() -> injector.playLinks(from, Long.MAX_VALUE));

@@ -34,13 +34,13 @@ final class WriteClient {
     private int lastProbe;
     private int nextAssetToLoad;
 
-    WriteClient(RunContext context, HostedReplica member, Workload workload) {
+    WriteClient(RunContext context, HostedReplica member) {
         this.context = context;
         this.member = member;
         this.load = context.scenario().load();
         this.caller = new RecordingCaller(context, member.name(), Request.WRITE);
         int index = context.scenario().layout().indexOf(member.name());
-        this.workload = workload;
+        this.workload = context.workload();
         this.writers = context.scenario().layout().replicas().size();
         this.nextAssetToLoad = load.preloadMillis() > 0 ? index : load.assets();
         Scenario scenario = context.scenario();

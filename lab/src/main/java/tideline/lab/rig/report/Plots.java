@@ -55,11 +55,14 @@ final class Plots {
                         "Megabytes on the link until current",
                         "seconds away",
                         back -> new Point(back.awaySeconds(), back.bytes() / 1e6)));
-        Chart byLink = new Chart("Seconds to current, by Mbit/s down and up", RETURN_TIME);
         TrainClass.group(history, returns.stream().filter(TrainReturn::wasCutOff), TrainReturn::train)
-                .forEach((kind, group) -> byLink.dots(
-                        kind.toString(), group.stream().map(timeToCurrent).toList()));
-        charts.put("time-to-current-by-link", byLink);
+                .forEach((kind, group) -> charts.computeIfAbsent(
+                                "time-to-current-" + kind.holding(),
+                                _ -> new Chart(
+                                        "Seconds to current of %s trains, by Mbit/s down and up"
+                                                .formatted(kind.holding()),
+                                        RETURN_TIME))
+                        .dots(kind.link(), group.stream().map(timeToCurrent).toList()));
         charts.put("lag", lag());
         charts.put("outboxes", outboxes());
         charts.put("states", states());

@@ -1,18 +1,23 @@
 package tideline.lab.rig.scenario;
 
+import static java.util.function.Predicate.not;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import tideline.lab.workload.RecordShape;
 import tideline.lab.workload.Workload;
+import tideline.record.range.RangeSet;
 
 /**
  * A fleet, its load and a timeline. Times count from the moment the load begins.
  *
  * @param gapMinutes how much of a recorded history each of some trains has missed; empty if the fleet starts with no data
  * @param standIns the replicas whose clients make the writes of the rest of the fleet, after a history
+ * @param scoped the trains that hold only a {@linkplain #scopeOf scope}
  * @param serveFlags further flags for every replica
  * @param trainJavaOptions follow the {@code javaOptions} of a train
  * @param steps in order of time
@@ -23,6 +28,7 @@ public record Scenario(
         Watch watch,
         Map<String, Integer> gapMinutes,
         List<String> standIns,
+        List<String> scoped,
         List<String> serveFlags,
         List<String> javaOptions,
         List<String> trainJavaOptions,
@@ -30,37 +36,81 @@ public record Scenario(
 
     /**
      * @param assets the workload's N
+     * @param hasLines whether ids begin with their line, and writers keep to regions
      * @param preloadMillis the time over which every asset is put once, on top of the rate; 0 to start empty
      * @param confirmedShare the share of probes that wait until a peer has them
      */
     public record Load(
             int writesPerSecond,
             int assets,
+            boolean hasLines,
             long durationMillis,
             long batchEveryMillis,
             long preloadMillis,
-            double confirmedShare) {}
+            double confirmedShare) {
+        public Workload workload(long seed) {
+            return new Workload(seed, assets, hasLines ? RecordShape.LINES : RecordShape.RAILWAY);
+        }
+    }
 
-    /** How closely each replica is watched. Large fleets are watched less closely, to keep the record small. */
+    /**
+     * How closely each replica is watched. Large fleets are watched less closely, to keep the record small.
+     *
+     * @param exportedShare how much of a full replica's final data is compared
+     */
     public record Watch(
             long probeEveryMillis,
             long scanEveryMillis,
             long glanceEveryMillis,
             long sampleEveryMillis,
-            boolean followsFeed) {}
+            boolean followsFeed,
+            double exportedShare) {}
 
     /** One scan must show all of a writer's probes at one instant, and this is the largest page. */
     public static final int MAX_PROBES = 10_000;
 
     private static final int MAX_BEACONS = 4;
+    private static final RangeSet MARKERS = RangeSet.parse(List.of("probes", "beacons", "ends"));
 
     public Scenario {
         if (load.durationMillis() / watch.probeEveryMillis() >= MAX_PROBES) {
             throw new IllegalArgumentException("a writer may send " + MAX_PROBES + " probes: raise probe-every");
         }
+        if (!(watch.exportedShare() > 0 && watch.exportedShare() <= 1)) {
+            throw new IllegalArgumentException("exported-share must be above 0, and at most 1");
+        }
         if (steps.stream().anyMatch(step -> step.atMillis() > load.durationMillis())) {
             throw new IllegalArgumentException("the timeline must end before the writes do");
         }
+    }
+
+    /** A scoped train holds the rig's own records, and its writer's lines. */
+    public Workload.Scope scopeOf(String replica, Workload workload) {
+        if (!scoped.contains(replica)) {
+            return Workload.Scope.FULL;
+        }
+        if (workload.shape() != RecordShape.LINES) {
+            throw new IllegalArgumentException("scoped trains need `lines yes`, or a history of the shape LINES");
+        }
+        Workload.Scope own = workload.scopeOf(writerOf(replica));
+        return new Workload.Scope(own.ranges().union(MARKERS), own.shareOfWrites());
+    }
+
+    /** The records of a replica whose final values are compared. */
+    public RangeSet exportOf(String replica, Workload workload) {
+        return scoped.contains(replica) || watch.exportedShare() == 1
+                ? scopeOf(replica, workload).ranges()
+                : workload.stretches(watch.exportedShare()).union(MARKERS);
+    }
+
+    /** The scoped trains whose final data is compared with this replica's. They are dealt out to the full survivors. */
+    public List<String> comparedWith(String replica) {
+        List<String> full =
+                survivors().stream().filter(not(Set.copyOf(scoped)::contains)).toList();
+        return IntStream.range(0, scoped.size())
+                .filter(i -> !full.isEmpty() && full.get(i % full.size()).equals(replica))
+                .mapToObj(scoped::get)
+                .toList();
     }
 
     /**

@@ -25,6 +25,8 @@ public final class ScenarioText {
             Map.entry("neighbours", ""),
             Map.entry("gaps", ""),
             Map.entry("stand-ins", ""),
+            Map.entry("scoped", ""),
+            Map.entry("lines", "no"),
             Map.entry("rate", "1000"),
             Map.entry("assets", "100000"),
             Map.entry("duration", "30s"),
@@ -36,6 +38,7 @@ public final class ScenarioText {
             Map.entry("glance-every", "200ms"),
             Map.entry("sample-every", "1s"),
             Map.entry("follow-feed", "yes"),
+            Map.entry("exported-share", "1"),
             Map.entry("serve", ""),
             Map.entry("java", ""),
             Map.entry("train-java", ""));
@@ -88,6 +91,7 @@ public final class ScenarioText {
         var load = new Scenario.Load(
                 number("rate"),
                 number("assets"),
+                setting("lines").equals("yes"),
                 period("duration"),
                 period("batch-every"),
                 millis(setting("preload")),
@@ -97,7 +101,8 @@ public final class ScenarioText {
                 period("scan-every"),
                 period("glance-every"),
                 period("sample-every"),
-                setting("follow-feed").equals("yes"));
+                setting("follow-feed").equals("yes"),
+                Double.parseDouble(setting("exported-share")));
         List<String> standIns = named("stand-ins", layout);
         if (standIns.isEmpty()) {
             standIns = layout.replicas().stream()
@@ -111,6 +116,7 @@ public final class ScenarioText {
                 watch,
                 gapMinutes,
                 standIns,
+                named("scoped", layout),
                 words("serve"),
                 words("java"),
                 words("train-java"),

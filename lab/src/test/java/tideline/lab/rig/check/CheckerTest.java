@@ -26,12 +26,13 @@ import tideline.lab.rig.scenario.Action;
 class CheckerTest {
     private static final String DEPOT = "depot-1";
     private static final String TRAIN = "train-1";
+    private static final String SCENARIO = "trains 1\nduration 100s\nprobe-every 1s";
     private static final Fingerprint DATA = new Fingerprint("aa", 6, 600);
 
     private final List<Entry> entries = new ArrayList<>();
 
     CheckerTest() {
-        entries.add(new Joined("host-0", 0, new Run("test", "trains 1\nduration 100s\nprobe-every 1s", 1, 0, 1), ""));
+        entries.add(new Joined("host-0", 0, new Run("test", SCENARIO, 1, 0, 1), ""));
         for (String replica : List.of(DEPOT, TRAIN)) {
             did(replica, -1, Action.START);
             glanced(replica, 0, "current", 0);
@@ -161,6 +162,18 @@ class CheckerTest {
         assertBroken(4);
 
         entries.set(entries.size() - 1, new Settled(TRAIN, 101_000, new Fingerprint("bb", 6, 600)));
+        assertBroken(4);
+    }
+
+    @Test
+    void aScopedTrainMustHoldWhatAFullReplicaHoldsOfItsScope() {
+        entries.set(0, new Joined("host-0", 0, new Run("test", SCENARIO + "\nscoped train-1", 1, 0, 1), ""));
+        assertBroken(4);
+
+        entries.add(new Entry.SettledInScope(DEPOT, 101_000, TRAIN, DATA));
+        assertBroken();
+
+        entries.set(entries.size() - 1, new Entry.SettledInScope(DEPOT, 101_000, TRAIN, new Fingerprint("bb", 6, 600)));
         assertBroken(4);
     }
 

@@ -75,6 +75,16 @@ class ScenarioTest {
     }
 
     @Test
+    void everyScopedTrainIsComparedWithOneFullReplicaThatSurvives() {
+        Scenario scenario =
+                ScenarioText.parse("depots 2\ntrains 4\nscoped train-1 train-2 train-3\nat 1s kill depot-1", 1);
+
+        assertEquals(List.of(), scenario.comparedWith("depot-1"));
+        assertEquals(List.of("train-1", "train-3"), scenario.comparedWith("depot-2"));
+        assertEquals(List.of("train-2"), scenario.comparedWith("train-4"));
+    }
+
+    @Test
     void everyReplicaIsOnExactlyOneHost() {
         Layout layout = new Layout(60, 2340);
         List<String> placed =
