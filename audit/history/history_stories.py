@@ -120,7 +120,7 @@ def upgrade(rig: Rig) -> Iterator[None]:
         with undisturbed(rig, f"{node.name} is upgraded", node), node.busy:
             rig.upgrade(node, gently=True)
             rig.operator.see_synced(node)
-    attempt(until, lambda: all(node.status()["feature_level"] == 3 for node in rig.upgrades), 60, "")
+    attempt(until, lambda: all(node.status()["feature_level"] >= 3 for node in rig.upgrades), 60, "")
     rig.history.add({"kind": "compared", "node": "depot-1", "what": "feature level", "wanted": [3] * len(rig.upgrades),
                      "got": [node.status()["feature_level"] for node in rig.upgrades]})
     time.sleep(10)

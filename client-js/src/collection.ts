@@ -20,6 +20,7 @@ import type {
   Stored,
   WriteOptions,
 } from "./types.js";
+import type { Update } from "./update.js";
 import { isOnPeer, MERGE_OPTIONS, save, SAVE_OPTIONS, sendOnce, waitingToWrite } from "./writes.js";
 
 type Count = components["schemas"]["QueryCount"];
@@ -134,6 +135,11 @@ export class Collection<T extends object = Body> {
     return this.#write("patch", id, fields, options);
   }
 
+  /** Changes counters and sets, so that changes which other replicas make meanwhile count too. */
+  apply(id: string, update: Update<T>, options: WriteOptions = {}): Promise<Saved> {
+    return this.#write("update", id, update, options);
+  }
+
   delete(id: string, options: WriteOptions = {}): Promise<Saved> {
     return this.#write("delete", id, undefined, options);
   }
@@ -141,7 +147,7 @@ export class Collection<T extends object = Body> {
   /**
    * Reads a record and patches it with what `change` makes of it, again and again until no other client of this replica
    * has written in between. That holds for this replica only: if two replicas each add to the same field, one sum hides
-   * the other. For a counter, give each replica a field of its own, as docs/modelling.md shows.
+   * the other. For a counter, use `apply`.
    *
    * `change` is shown only the body. So if a `null` or `merge: "latest"` would also take other values that are in
    * conflict, nothing is saved, and this throws a `Refused` with status 409: `resolve` them first.

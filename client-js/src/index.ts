@@ -7,4 +7,5 @@ export type { components, paths } from "./schema.js";
 export type { SyncLine, SyncOptions } from "./sync.js";
 export { type FeedOptions, Tideline } from "./tideline.js";
 export type * from "./types.js";
+export type * from "./update.js";
 export type { Users } from "./users.js";

@@ -75,6 +75,7 @@ public final class TidelineCommand {
             GetCommand.class,
             WriteCommand.Put.class,
             WriteCommand.Patch.class,
+            WriteCommand.Update.class,
             WriteCommand.Delete.class,
             ScanCommand.class,
             QueryCommand.class,

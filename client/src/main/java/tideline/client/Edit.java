@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One write to be made, in the shape of a batch line. Start from {@link #put}, {@link #patch} or {@link #delete}.
+ * One write to be made, in the shape of a batch line. Start from {@link #put}, {@link #patch}, {@link #update} or {@link #delete}.
  *
  * @param nulls the fields that a patch sets to null, where it would otherwise remove them
  * @param resolves the conflicting values that this write settles
@@ -30,7 +30,10 @@ public record Edit(
         @JsonProperty("patch")
         PATCH,
         @JsonProperty("delete")
-        DELETE
+        DELETE,
+        /** Its body has the operators of an {@link Update}. */
+        @JsonProperty("update")
+        UPDATE
     }
 
     /** What becomes of a value that another replica wrote to the same field meanwhile. */
@@ -71,6 +74,11 @@ public record Edit(
     /** Sets the given fields, and removes those given as null. */
     public static Edit patch(String collection, String id, Object fields) {
         return new Edit(Op.PATCH, collection, id, Json.of(fields), Merge.KEEP, List.of(), null, null);
+    }
+
+    /** Changes counters and sets, so that changes which other replicas make meanwhile count too. */
+    public static Edit update(String collection, String id, Update update) {
+        return new Edit(Op.UPDATE, collection, id, update.toJson(), Merge.KEEP, List.of(), null, null);
     }
 
     public static Edit delete(String collection, String id) {

@@ -115,6 +115,11 @@ public final class Records<T> {
         return replica.write(Edit.patch(collection, id, fields));
     }
 
+    /** Changes counters and sets, so that changes which other replicas make meanwhile count too. */
+    public Tag apply(String id, Update update) {
+        return replica.write(Edit.update(collection, id, update));
+    }
+
     public Tag delete(String id) {
         return replica.write(Edit.delete(collection, id));
     }
@@ -127,8 +132,8 @@ public final class Records<T> {
     /**
      * Patches a record with fields worked out from its body, and starts again if it has changed meanwhile. So no
      * update by another client of this replica is lost. That holds for <em>this replica only</em>: if two replicas each
-     * add to the same field, one sum hides the other. For a counter, give each replica a field of its own, as
-     * docs/modelling.md shows. Gives no tag if there is no such record.
+     * add to the same field, one sum hides the other. For a counter, use {@link #apply}.
+     * Gives no tag if there is no such record.
      *
      * @throws Refused with status 409 if the change removes a field that has other values in conflict, since those would
      *     go unseen. {@link #resolve} them first.

@@ -17,7 +17,7 @@ final class Splitter {
 
     static List<Edit> split(Edit edit) {
         Json body = edit.body();
-        if (body == null || sizeBytes(body) <= MAX_BODY_BYTES) {
+        if (body == null || edit.op() == Edit.Op.UPDATE || sizeBytes(body) <= MAX_BODY_BYTES) {
             return List.of(edit);
         }
         List<Map.Entry<String, Json>> fields = new ArrayList<>(body.members().entrySet());

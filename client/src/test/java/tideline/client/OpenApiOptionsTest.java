@@ -31,7 +31,7 @@ class OpenApiOptionsTest {
 
     /** What the client has no need to send, by the reason. */
     private static final Map<String, String> NOT_NEEDED = Map.of(
-            "a single write goes as a batch of one", "(put|patch|delete)Record( .*)?",
+            "a single write goes as a batch of one", "(put|patch|update|delete)Record( .*)?",
             "each edit has its own rule", "writeBatch \\?merge",
             "these are for people and monitors", "get(Metrics|Health|OpenApi|Page)",
             "only a browser needs tickets", "issueTicket|.* \\?ticket",

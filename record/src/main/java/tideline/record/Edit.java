@@ -48,6 +48,10 @@ public record Edit(
         return new Edit(op, merge, key, fields, resolves, precondition, salvaged, user);
     }
 
+    public Edit withFields(List<Field> others) {
+        return new Edit(op, merge, key, others, resolves, precondition, salvaged, author);
+    }
+
     /** Roughly. */
     public long heapBytes() {
         long bytes = salvaged == null ? 0 : salvaged.heapBytes();

@@ -6,6 +6,6 @@ public enum Op {
     PUT,
     /** Sets or removes the fields that it carries, and creates the record if need be. */
     PATCH,
-    /** Removes the record. Carries no fields. */
+    /** Removes the record. Carries no fields, apart from the marks that cancel its counters. */
     DELETE
 }

@@ -53,6 +53,11 @@ public final class SimulateCommand implements Callable<Integer> {
     boolean damages;
 
     @Option(
+            names = "--counters",
+            description = "Also change counters and sets, and upgrade any older replicas meanwhile.")
+    boolean usesCounters;
+
+    @Option(
             names = "--scopes",
             description = "Give most trains a scope. It may be combined with --revocations, --damage or --store.")
     boolean hasScopes;
@@ -109,7 +114,8 @@ public final class SimulateCommand implements Callable<Integer> {
         }
         System.err.printf("seeds %d to %d%n", firstSeed, firstSeed + count - 1);
         long startedNanos = System.nanoTime();
-        SeedBatch seeds = SeedBatch.run(simulation(), firstSeed, count, threads, mostFailures, this::showProgress);
+        SeedBatch seeds =
+                SeedBatch.run(simulation(), usesCounters, firstSeed, count, threads, mostFailures, this::showProgress);
         System.out.println(summary(seeds, (System.nanoTime() - startedNanos) / 1_000_000_000));
         List<Milestone> missed = simulation().missedBy(seeds.milestones());
         boolean toothless = seeds.clean() >= simulation().enoughSeeds && !missed.isEmpty();
@@ -135,7 +141,7 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private void replay() {
-        Fleet fleet = new Fleet(firstSeed);
+        Fleet fleet = new Fleet(firstSeed).withCounters(usesCounters);
         fleet.narrate();
         if (showsMessages) {
             fleet.network().eavesdrop((from, to, message) -> fleet.tell(() -> from + " > " + to + "  " + message));

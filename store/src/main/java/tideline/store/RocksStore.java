@@ -26,8 +26,10 @@ import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.entry.TombstoneWatch;
+import tideline.record.origin.UpdateExpander;
 import tideline.record.range.RangeSet;
 import tideline.record.range.Scope;
+import tideline.record.update.UpdatedFields;
 import tideline.store.api.Draft;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.RecordCursor;
@@ -111,6 +113,7 @@ public final class RocksStore implements Store {
         // RocksDB starts its compaction threads here, and they inherit the worker's low priority.
         this.database = WorkerPool.await(workers.supply(() -> RocksDatabase.open(folder, host)));
         this.memtables = new MemtableSet(database, lineage, budget, workers, host);
+        liveValueCache.tombstones().reportNamesTo(memtables.updatedFields()::note);
         this.deletionCompactor = new DeletionCompactor(memtables, host);
         this.overflows = new OverflowCompactor(memtables, deletionCompactor, host);
         this.sweeper = new TombstoneSweeper(memtables, lineage, overflows, deletionCompactor, host);
@@ -161,7 +164,9 @@ public final class RocksStore implements Store {
     public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, WallTime now) {
         makeRoomForLocalWrites();
         try (StoreView view = openView()) {
-            return liveValueCache.prepare(view, choose.apply(view), first, now);
+            List<Edit> edits = new UpdateExpander(updatedFields(), liveValueCache.boundedReader(view))
+                    .expand(choose.apply(view), first, now.millis());
+            return liveValueCache.prepare(view, edits, first, now);
         }
     }
 
@@ -178,7 +183,10 @@ public final class RocksStore implements Store {
         var target = new StoreDraft.Target(
                 lineage, memtables, liveValueCache, this::openView, this::makeRoomForLocalWrites, this::applyLocal);
         try (StoreView view = openView()) {
-            var made = new StoreDraft(target, view, choose.apply(view), clock);
+            List<Edit> edits = new UpdateExpander(updatedFields(), view::find)
+                    .expandForDraft(
+                            choose.apply(view), clock, new CausalContext(lineage, view.applied()), view.highestStamp());
+            var made = new StoreDraft(target, view, edits, clock);
             draft = made;
             return made;
         }
@@ -192,6 +200,7 @@ public final class RocksStore implements Store {
     @Override
     public void applyLocal(List<Write> writes, List<TickRanges> spans) {
         long highestStamp = writes.stream().mapToLong(Write::stamp).max().orElse(0);
+        writes.forEach(write -> updatedFields().note(write.key(), write.fields()));
         List<SortedRun> runs = List.of(WriteSorter.writes(writes));
         List<SortedRun> kept = memtables.add(runs, false, applied -> applied.advance(spans, highestStamp));
         flushIfDue();
@@ -339,6 +348,11 @@ public final class RocksStore implements Store {
     /** A view whose {@link View#step} is at least this shows the users as they are now. From any thread, without blocking. */
     public long usersChangedAtStep() {
         return memtables.usersChangedAtStep();
+    }
+
+    @Override
+    public UpdatedFields updatedFields() {
+        return memtables.updatedFields();
     }
 
     @Override

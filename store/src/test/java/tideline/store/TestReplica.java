@@ -122,7 +122,7 @@ public final class TestReplica implements AutoCloseable {
         }
     }
 
-    private List<Write> finish(Draft draft, long wallMillis) {
+    List<Write> finish(Draft draft, long wallMillis) {
         openClock();
         List<Write> writes =
                 Objects.requireNonNull(draft.finish(next, new WallTime(wallMillis), _ -> true)).blocks().stream()

@@ -49,6 +49,15 @@ public enum Limit {
     USER_ROLES(16, 400, "A user may have %s roles. Combine some."),
     USER_TOKENS(1_000, 409, "A user may have %s tokens. Revoke some."),
 
+    UPDATE_CHANGES(50_000, 413, "A request may make %s changes to counters and sets. Split it."),
+    UPDATED_NAME_BYTES(256, 400, "The name of a counter or a set may have %s bytes. Shorten it."),
+    SET_BYTES(
+            1 << 20,
+            409,
+            "The elements that were added to a set may hold %s bytes, with 16 more for each."
+                    + " Pull some, or use a record for each."),
+    COUNTER_SOURCES(100_000, 409, "A counter may be changed by %s runs of replicas. Go on in another field or record."),
+
     SYNC_BYTES(1 << 20, 413, "The request for a sync may have %s bytes. Send its checkpoint unchanged."),
     SYNC_RANGES(256, 400, "A sync may have %s ranges. Give wider ones."),
 

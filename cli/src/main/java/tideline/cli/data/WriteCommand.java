@@ -17,7 +17,7 @@ import tideline.client.Saved;
 import tideline.client.Tag;
 import tideline.client.Tideline;
 
-/** The three commands that make one write and print its tag. */
+/** The commands that make one write and print its tag. */
 public abstract sealed class WriteCommand extends DataCommand {
 
     @Parameters(index = "0", paramLabel = "COLLECTION")
@@ -99,6 +99,20 @@ public abstract sealed class WriteCommand extends DataCommand {
         @Override
         Edit edit() throws IOException {
             return Edit.patch(collection, id, parse(fields));
+        }
+    }
+
+    @Command(name = "update", description = "Changes a record's counters and sets, and prints the write's tag.")
+    public static final class Update extends WriteCommand {
+        @Parameters(
+                index = "2",
+                paramLabel = "JSON",
+                description = "Any of $inc, $addToSet, $pull, $set and $unset, or - as for put.")
+        private String operators = "";
+
+        @Override
+        Edit edit() throws IOException {
+            return new Edit(Edit.Op.UPDATE, collection, id, parse(operators), Edit.Merge.KEEP, List.of(), null, null);
         }
     }
 

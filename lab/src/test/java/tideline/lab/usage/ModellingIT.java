@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tideline.lab.fleet.Api;
 import tideline.lab.fleet.SmallFleet;
 
-/** Runs the examples of docs/modelling.md as they stand there, so that the page cannot drift from what replicas do. */
+/** Runs the examples of two pages of the manual as they stand there, so that those cannot drift from what replicas do. */
 class ModellingIT {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final Pattern EXAMPLE = Pattern.compile("```tunnel\n(.*?)```", Pattern.DOTALL);
@@ -47,7 +47,8 @@ class ModellingIT {
     }
 
     static Stream<String> examples() throws IOException {
-        String page = Files.readString(Path.of(System.getProperty("tideline.home"), "docs", "modelling.md"));
+        Path docs = Path.of(System.getProperty("tideline.home"), "docs");
+        String page = Files.readString(docs.resolve("modelling.md")) + Files.readString(docs.resolve("counters.md"));
         return EXAMPLE.matcher(page).results().map(example -> example.group(1));
     }
 

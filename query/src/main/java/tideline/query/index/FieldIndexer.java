@@ -11,6 +11,7 @@ import tideline.query.segment.BlockTableReader;
 import tideline.query.segment.LevelsEdit;
 import tideline.query.segment.RowFinder;
 import tideline.query.segment.SegmentBuilder;
+import tideline.record.merge.RecordState;
 import tideline.record.projection.FieldProjection;
 import tideline.store.row.KeyRange;
 import tideline.store.row.RowCursor;
@@ -73,7 +74,13 @@ final class FieldIndexer implements Indexer {
         @Override
         public void addRecord(RowCursor record) {
             if (take(record, null)) {
-                row.state().reduce();
+                if (row.state().needsWholeRecord()) {
+                    var sifted = new ByteWriter();
+                    fields.appendEntries(record.state(), MAX_SIFTED_BYTES, sifted);
+                    row.state().takeWhole(new RecordState(sifted.toBytes()).visible(record.key()));
+                } else {
+                    row.state().reduce();
+                }
                 write(record.bytes(), record.keyFrom(), record.stateFrom());
             } else {
                 addMark(record.keyBytes(), UnindexedRow.TOO_LARGE);
@@ -91,6 +98,9 @@ final class FieldIndexer implements Indexer {
             UnindexedRow mark = mustRead ? UnindexedRow.UNREAD : old == null ? null : UnindexedRow.on(old);
             if (mark == null && old != null) {
                 row.read(old);
+            }
+            if (mark == null && row.state().needsWholeRecord()) {
+                mark = UnindexedRow.UNREAD;
             }
             if (mark == null && !row.state().reduce()) {
                 return;

@@ -8,6 +8,7 @@ import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Write;
+import tideline.record.update.PartName;
 
 /**
  * What a write has in common with many others. A block lists each of its shapes once, and so needs no schema.
@@ -22,6 +23,9 @@ public record WriteShape(
 
     /** Added to that code, so that anonymous writes take no more room for it. */
     private static final int HAS_AUTHOR = 4;
+
+    /** Added too if a name is a part's. It tells a reader nothing, but makes release 0.4.0 refuse what it would show as fields. */
+    private static final int HAS_PARTS = 8;
 
     public WriteShape(String collection, Op op, Merge merge, List<String> names) {
         this(collection, op, merge, names, false, false);
@@ -64,7 +68,8 @@ public record WriteShape(
 
     void check() {
         MalformedException.unless(Key.isStoredCollection(collection), "illegal collection name");
-        MalformedException.unless(op != Op.DELETE || names.isEmpty(), "a delete carries fields");
+        MalformedException.unless(
+                op != Op.DELETE || names.stream().allMatch(PartName::isMark), "a delete carries fields");
         MalformedException.unless(!isSparing || merge == Merge.KEEP, "a latest write is sparing");
         MalformedException.unless(new HashSet<>(names).size() == names.size(), "a field is named twice");
     }
@@ -72,6 +77,7 @@ public record WriteShape(
     void writeTo(FieldNameLists.Writer writer) {
         writer.write(collection);
         int code = isSparing ? SPARING_CODE : merge.ordinal();
+        code += names.stream().anyMatch(name -> PartName.parse(name) != null) ? HAS_PARTS : 0;
         writer.out.oneByte(op.ordinal()).oneByte(hasAuthor ? code + HAS_AUTHOR : code);
         writer.write(names);
     }
@@ -79,7 +85,7 @@ public record WriteShape(
     static WriteShape readFrom(FieldNameLists names) {
         String collection = names.read();
         Op op = Op.values()[(int) names.in.upTo(Op.values().length - 1)];
-        int rule = (int) names.in.upTo(HAS_AUTHOR + SPARING_CODE);
+        int rule = (int) names.in.upTo(HAS_PARTS + HAS_AUTHOR + SPARING_CODE) % HAS_PARTS;
         int code = rule % HAS_AUTHOR;
         MalformedException.unless(code <= SPARING_CODE, "unknown merge rule");
         Merge merge = code == SPARING_CODE ? Merge.KEEP : Merge.values()[code];

@@ -1,5 +1,6 @@
 package tideline.record.entry;
 
+import java.util.function.BiConsumer;
 import tideline.clock.Tag;
 
 /**
@@ -10,6 +11,17 @@ import tideline.clock.Tag;
 public final class TombstoneWatch implements TombstoneListener {
     private volatile long clock;
     private long reachedTick;
+    private volatile BiConsumer<String, String> nameListener = (_, _) -> {};
+
+    /** All that comes from peers passes this watch, so it also hands on their names, by collection. */
+    public void reportNamesTo(BiConsumer<String, String> listener) {
+        nameListener = listener;
+    }
+
+    @Override
+    public void noteName(String collection, String name) {
+        nameListener.accept(collection, name);
+    }
 
     /** Before any peer can have heard of that clock. */
     public synchronized void watch(long writingClock) {

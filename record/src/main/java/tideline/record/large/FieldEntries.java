@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tideline.record.entry.EntryReducer;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.RecordVersion;
@@ -51,6 +52,14 @@ public final class FieldEntries {
         return cells.size() == 1 && cells.getFirst().hasValue()
                 ? cells
                 : cells.stream().filter(StoredCell::hasValue).toList();
+    }
+
+    /** Once reduced, the {@code latest} write that hides all older ones, whether or not it has left a value. */
+    @Nullable
+    RecordVersion newestLatest() {
+        return cells.isEmpty() || cells.getLast().head().isKeep()
+                ? null
+                : cells.getLast().head();
     }
 
     void add(StoredCell cell) {

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.RecordVersion;
+import tideline.record.update.FieldValue;
 
 /**
  * One field of a version in a {@link LargeRecord}, with the place of its value instead of the value.
@@ -20,9 +21,21 @@ public record StoredCell(
         EntrySource source,
         long position,
         int size,
-        byte @Nullable [] kept) {
+        byte @Nullable [] kept)
+        implements FieldValue {
     private static final int OBJECT_BYTES = 112;
     private static final int SLICE_BYTES = 56;
+
+    /** It must have a value. */
+    @Override
+    public byte[] json() {
+        return kept == null ? readWith(new SourceReader(source)) : kept;
+    }
+
+    byte[] readWith(SourceReader reader) {
+        reader.seek(position);
+        return reader.raw(size);
+    }
 
     boolean hasValue() {
         return size >= 0;

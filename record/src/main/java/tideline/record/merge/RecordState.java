@@ -26,6 +26,7 @@ import tideline.record.entry.Reduction;
 import tideline.record.entry.StoredRecord;
 import tideline.record.entry.Tombstone;
 import tideline.record.entry.TombstoneSet;
+import tideline.record.update.PartName;
 
 /**
  * What some writes to one record add up to. Merging is commutative, associative and idempotent.
@@ -79,13 +80,17 @@ public record RecordState(byte[] bytes) implements StoredRecord {
         RecordVersion newest = null;
         FieldNumbers fields = new FieldNumbers();
         List<@Nullable Shown> shown = new ArrayList<>();
-        for (RecordVersion version : survivors()) {
+        List<RecordVersion> survivors = survivors();
+        for (RecordVersion version : survivors) {
             EntrySlice values = version.values();
             int from = values.from();
             for (int field : fields.numbersOf(version.names())) {
                 EntrySlice value = new EntrySlice(values.bytes(), from, EntrySlice.endOf(values.bytes(), from));
                 from = value.to();
                 if (field == shown.size()) {
+                    if (PartName.parse(fields.name(field)) != null) {
+                        return UpdatedRecords.visible(key, survivors);
+                    }
                     shown.add(null);
                 }
                 newest = newest == null && !value.isNone() ? version : newest;

@@ -2,6 +2,7 @@ package tideline.record.origin;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tideline.clock.CausalContext;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -47,6 +48,11 @@ public record BlindEdit(Op op, Key key, List<Touch> fields, List<Tag> resolves) 
             writes.add(RecordEdits.writeOf(edit, own, stamps[writes.size()], resolved, false));
         }
         return writes;
+    }
+
+    BlindEdit alsoRemoving(List<String> names) {
+        Stream<Touch> more = names.stream().map(name -> new Touch(name, false, false));
+        return new BlindEdit(op, key, Stream.concat(fields.stream(), more).toList(), resolves);
     }
 
     /** For a write that {@link #writesOf} made. */

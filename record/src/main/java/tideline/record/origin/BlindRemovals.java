@@ -2,13 +2,17 @@ package tideline.record.origin;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tideline.clock.CausalContext;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
+import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
@@ -16,7 +20,11 @@ import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.block.FittedWrites;
 import tideline.record.entry.StoredRecord;
+import tideline.record.large.LargeRecord;
 import tideline.record.merge.RecordState;
+import tideline.record.update.BlindMarks;
+import tideline.record.update.PartName;
+import tideline.record.update.UpdatedFields;
 
 /**
  * Makes the writes that remove what blind writes would have replaced, had their writer been able to read its records.
@@ -26,6 +34,8 @@ import tideline.record.merge.RecordState;
  * the record exists, and keep it alive through a concurrent delete. So it replaces itself too, along with all the earlier
  * values of its clock, which is why removals need a clock of their own. A delete does the same, since that is how
  * {@link RemovalTraces} tells a removal from a client's write.
+ *
+ * <p>A removal that carries {@link BlindMarks} has values, and so makes no claim and does not replace itself.
  */
 public final class BlindRemovals {
     private final Function<Key, ? extends StoredRecord> stored;
@@ -41,6 +51,8 @@ public final class BlindRemovals {
 
     private final Map<Tag, Tag> blindWritesByRemoval = new HashMap<>();
     private long lastStamp;
+    private UpdatedFields updated = new UpdatedFields();
+    private BlindMarks.TotalsLog totals = BlindMarks.TotalsLog.NONE;
 
     /**
      * @param stored has all the needs of the blind writes, apart from those writes themselves
@@ -53,6 +65,13 @@ public final class BlindRemovals {
         this.wallMillis = wallMillis;
     }
 
+    /** For a store that may have counters or sets. */
+    public BlindRemovals withUpdates(UpdatedFields filter, BlindMarks.TotalsLog log) {
+        updated = filter;
+        totals = log;
+        return this;
+    }
+
     /**
      * For each blind write, in order.
      *
@@ -60,19 +79,57 @@ public final class BlindRemovals {
      * @param choosesShown see {@link OwedRemovals#in}
      */
     public void add(Write blind, FormerWrites former, boolean choosesShown) {
+        former.knowRemovals(blindWritesByRemoval);
+        int earlier = removals.size();
+        // Never a delete, since a second admitter's can reach a feed after later writes to the record.
+        removeFor(blind, former, choosesShown, false);
+        removals.subList(earlier, removals.size()).forEach(each -> blindWritesByRemoval.put(each.tag(), blind.tag()));
+        removalsThrough.putIfAbsent(blind.tag(), removals.size());
+        pass(blind, former);
+    }
+
+    /** For a blind write that was admitted without some of its needs, which have come since. */
+    public void addLate(Write blind, FormerWrites former, boolean choosesShown) {
+        removeFor(blind, former, choosesShown, true);
+    }
+
+    private void removeFor(Write blind, FormerWrites former, boolean choosesShown, boolean mayDelete) {
+        BlindEdit edit = BlindEdit.of(blind);
+        List<Field> marks = List.of();
+        updated.note(blind.key(), blind.fields());
+        if (updated.mayMeet(blind.op(), blind.key(), blind.fields())) {
+            Set<String> named = blind.fields().stream()
+                    .map(field -> PartName.fieldOf(field.name()))
+                    .collect(Collectors.toSet());
+            var changes = new BlindMarks(
+                    blind,
+                    HeldParts.in(recordOf(blind.key()), named, blind.op() != Op.PATCH),
+                    former::lastTickOf,
+                    totals);
+            edit = edit.alsoRemoving(changes.removed());
+            marks = changes.marks();
+        }
+        var removal = new OwedRemovals.Removal(List.of(), false);
         if (blind.merge() == Merge.KEEP) {
             var owed = new OwedRemovals();
-            owed.add(BlindEdit.of(blind), blind.stamp());
-            former.knowRemovals(blindWritesByRemoval);
-            OwedRemovals.Removal removal = removalOf(blind.key(), owed, former, choosesShown);
-            int earlier = removals.size();
-            // Never a delete, since a second admitter's can reach a feed after later writes to the record.
-            remove(blind.key(), new OwedRemovals.Removal(removal.replaces(), false));
-            removals.subList(earlier, removals.size())
-                    .forEach(each -> blindWritesByRemoval.put(each.tag(), blind.tag()));
-            removalsThrough.putIfAbsent(blind.tag(), removals.size());
+            owed.add(edit, blind.stamp());
+            removal = removalOf(blind.key(), owed, former, choosesShown);
+        } else if (!marks.isEmpty() && blind.op() != Op.PATCH) {
+            // Or the blind write would hide them.
+            lastStamp = Math.max(lastStamp, blind.stamp());
         }
-        pass(blind, former);
+        remove(blind.key(), new OwedRemovals.Removal(removal.replaces(), mayDelete && removal.isGone()), marks);
+    }
+
+    private StoredRecord recordOf(Key key) {
+        StoredRecord record = stored.apply(key);
+        if (!(added.get(key) instanceof RecordState more)) {
+            return record;
+        }
+        return record instanceof RecordState small
+                ? small.merge(more)
+                : new LargeRecord(Stream.concat(record.sources().stream(), more.sources().stream())
+                        .toList());
     }
 
     /** Whether no tombstone has been reclaimed from a record but those of former writes. See {@link RemovalTraces}. */
@@ -136,16 +193,30 @@ public final class BlindRemovals {
     }
 
     public void remove(Key key, OwedRemovals.Removal removal) {
-        if (removal.replaces().isEmpty()) {
+        remove(key, removal, List.of());
+    }
+
+    private void remove(Key key, OwedRemovals.Removal removal, List<Field> newMarks) {
+        if (removal.replaces().isEmpty() && newMarks.isEmpty()) {
             return;
         }
+        Map<String, Field> marks = new LinkedHashMap<>();
+        if (newMarks.isEmpty() && updated.mayHave(key.collection())) {
+            // To replace itself would take the marks that its clock has made here.
+            HeldParts.in(recordOf(key), Set.of(), true).values().stream()
+                    .flatMap(field -> field.marksBy(first.clock()))
+                    .forEach(mark -> marks.put(mark.name(), mark));
+        }
+        newMarks.forEach(mark -> marks.put(mark.name(), mark));
         for (List<Replaced> share : FittedWrites.sharesOf(removal.replaces())) {
             var tag = new Tag(first.clock(), first.tick() + removals.size());
             List<Replaced> replaces = new ArrayList<>(share);
-            replaces.add(new Replaced(tag, List.of(), true));
+            if (marks.isEmpty()) {
+                replaces.add(new Replaced(tag, List.of(), true));
+            }
             lastStamp = Stamps.next(lastStamp, wallMillis);
             Op op = removal.isGone() ? Op.DELETE : Op.PATCH;
-            removals.add(new Write(tag, lastStamp, op, Merge.KEEP, key, List.of(), replaces));
+            removals.add(new Write(tag, lastStamp, op, Merge.KEEP, key, List.copyOf(marks.values()), replaces));
             note(removals.getLast());
         }
     }

@@ -50,6 +50,10 @@ public final class FormerWrites {
         return include(blindWritesByRemoval.getOrDefault(remover, remover)) || include(remover);
     }
 
+    long lastTickOf(long clock) {
+        return held.tickOf(clock);
+    }
+
     boolean includeSomeOf(long clock) {
         return held.covers(clock, 1);
     }

@@ -27,6 +27,7 @@ import tideline.record.large.FieldEntries;
 import tideline.record.large.SortedFieldScan;
 import tideline.record.large.StoredCell;
 import tideline.record.merge.RecordState;
+import tideline.record.update.PartName;
 
 /**
  * Whose values stand in each field of one record, as its origin makes one write after another. Each new write outranks
@@ -185,8 +186,10 @@ public final class LiveValueIndex {
         Tag shown = rivals.removeLast();
         forgetValue(shown);
         List<Tag> lost = List.of(shown);
-        if (!resolves.isEmpty()) {
-            lost = remove(name, resolves::contains);
+        // Nobody sees a part, and so nobody else would resolve it.
+        boolean takesAll = !rivals.isEmpty() && PartName.parse(name) != null;
+        if (takesAll || !resolves.isEmpty()) {
+            lost = remove(name, rival -> takesAll || resolves.contains(rival));
             lost.add(shown);
         }
         ToLongFunction<Tag> olderTicks = olderTicksAmong(rivals, lost.size());

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 import tideline.record.Field;
@@ -13,6 +14,7 @@ import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.RecordVersion;
+import tideline.record.update.PartName;
 
 /**
  * What is left of one write in its record.
@@ -39,10 +41,16 @@ public record WriteRemains(Write write, @Nullable RecordVersion left, List<Recor
      * @param sentTick later writes of the original's clock are copied too
      */
     public @Nullable Write copy(Tag tag, long sentTick) {
-        if (left == null && write.replaces().isEmpty()) {
+        return copy(tag, sentTick, Set.of());
+    }
+
+    /** @param regardless fields that are copied even if their values are gone */
+    public @Nullable Write copy(Tag tag, long sentTick, Set<String> regardless) {
+        if (left == null && write.replaces().isEmpty() && regardless.isEmpty()) {
             return null;
         }
-        Map<EntrySlice, Boolean> hasValue = left == null ? Map.of() : cellsOf(left);
+        Map<EntrySlice, Boolean> hasValue = left == null ? new HashMap<>() : cellsOf(left);
+        regardless.forEach(name -> hasValue.put(EntrySlice.of(name), true));
         boolean isKeep = write.merge() == Merge.KEEP;
         List<Field> fields = new ArrayList<>();
         for (Field field : write.fields()) {
@@ -68,15 +76,14 @@ public record WriteRemains(Write write, @Nullable RecordVersion left, List<Recor
             return new Write(
                     tag,
                     write.stamp(),
-                    isWhole ? Op.PUT : Op.PATCH,
+                    write.op() == Op.DELETE ? Op.DELETE : isWhole ? Op.PUT : Op.PATCH,
                     write.merge(),
                     write.key(),
                     fields,
                     replaces,
                     write.isSparing(),
                     write.author());
-        } else if (isWhole
-                || record.stream().noneMatch(version -> cellsOf(version).containsValue(true))) {
+        } else if (isWhole || record.stream().noneMatch(WriteRemains::keepsRecord)) {
             return new Write(
                     tag,
                     write.stamp(),
@@ -96,6 +103,11 @@ public record WriteRemains(Write write, @Nullable RecordVersion left, List<Recor
     private boolean hasSentValue(long sentTick) {
         return record.stream()
                 .anyMatch(version -> version.clock() == write.tag().clock() && version.tick() <= sentTick);
+    }
+
+    private static boolean keepsRecord(RecordVersion version) {
+        return OwedRemovals.namesWithValues(version).stream()
+                .anyMatch(name -> name.isNone() || !PartName.isMark(name.text()));
     }
 
     /** Whether each name has a value, or only hides older ones. */

@@ -10,6 +10,7 @@ import tideline.base.bytes.MalformedException;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.RecordVersion;
 import tideline.record.entry.Tombstone;
+import tideline.record.update.PartName;
 
 /**
  * What many of a page's entries have in common. Tombstones that follow one another and differ only in their field count
@@ -22,8 +23,11 @@ record EntryShape(int kind, long afterTick, EntrySlice names) {
     /** Heads the column of authors. It is not UTF-8, and so is no field's name. */
     static final EntrySlice AUTHORS = new EntrySlice(new byte[] {2, (byte) 0xff}, 0, 2);
 
+    /** Added to the kind if a name is a part's, so that release 0.4.0 refuses what it would show as fields. */
+    private static final int HAS_PARTS = 16;
+
     static EntryShape readFrom(ByteReader in) {
-        int kind = (int) in.upTo(Byte.MAX_VALUE);
+        int kind = (int) in.upTo(Byte.MAX_VALUE) & ~HAS_PARTS;
         MalformedException.unless(
                 RecordVersion.isKind(kind & ~RecordVersion.HAS_AUTHOR) || Tombstone.isKind(kind),
                 "unknown kind of entry");
@@ -40,7 +44,7 @@ record EntryShape(int kind, long afterTick, EntrySlice names) {
     }
 
     void writeTo(ByteWriter out) {
-        out.varLong(kind);
+        out.varLong(partNames().isEmpty() ? kind : kind | HAS_PARTS);
         if (kind == Tombstone.SPAN_KIND) {
             out.varLong(afterTick);
         }
@@ -61,6 +65,14 @@ record EntryShape(int kind, long afterTick, EntrySlice names) {
         return hasAuthor()
                 ? Stream.concat(Stream.of(AUTHORS), names.parts().stream()).toList()
                 : names.parts();
+    }
+
+    /** Those of its names that belong to counters and sets. */
+    List<String> partNames() {
+        return names.parts().stream()
+                .filter(name -> PartName.parse(name) != null)
+                .map(EntrySlice::text)
+                .toList();
     }
 
     boolean hasAuthor() {

@@ -1,5 +1,7 @@
 package tideline.record.page;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.List;
 import tideline.base.bytes.ByteWriter;
@@ -19,7 +21,7 @@ import tideline.record.entry.Tombstone;
 public final class PageReader {
     private static final int HEAP_BYTES_PER_ENTRY = 8;
 
-    private record Group(EntryShape shape, List<EntrySlice> names, List<TextColumn> columns) {}
+    private record Group(EntryShape shape, List<EntrySlice> names, List<TextColumn> columns, List<String> partNames) {}
 
     private final PageContext context;
     private final ColumnReader in;
@@ -52,7 +54,7 @@ public final class PageReader {
             Arrays.stream(tags).forEach(part -> part.readFrom(in, entries));
             values = new ValueReader(in, shapes, countUses(shapes), clocks.size());
             groups = shapes.stream()
-                    .map(shape -> new Group(shape, shape.names().parts(), values.columnsOf(shape)))
+                    .map(shape -> new Group(shape, shape.names().parts(), values.columnsOf(shape), shape.partNames()))
                     .toArray(Group[]::new);
             in.plain().expectEnd();
         }
@@ -79,6 +81,9 @@ public final class PageReader {
                 appendTombstones(group.names(), group.shape().afterTick(), out);
             } else {
                 appendVersion(group.shape(), group.columns(), out);
+                if (!group.partNames().isEmpty()) {
+                    noteParts(key, group.partNames());
+                }
             }
         }
         return ColumnReader.length(key);
@@ -110,6 +115,13 @@ public final class PageReader {
             count(uses[number] * (names.size() + tombstonesSize));
         }
         return uses;
+    }
+
+    /** A row's key is its collection, a zero byte and its id. */
+    private void noteParts(long key, List<String> names) {
+        String collection =
+                new String(in.text(), ColumnReader.offset(key), ColumnReader.length(key), UTF_8).split("\0", 2)[0];
+        names.forEach(name -> context.watch().noteName(collection, name));
     }
 
     private void appendVersion(EntryShape shape, List<TextColumn> columns, ByteWriter out) {

@@ -12,6 +12,7 @@ import tideline.record.entry.StoredRecord;
 import tideline.record.entry.Tombstone;
 import tideline.record.large.EntryStream;
 import tideline.record.large.LargeRecord;
+import tideline.record.update.PartName;
 
 /**
  * A few of a record's fields, which picks out the entries that bear on them. Those merge by the usual rules, and then
@@ -28,8 +29,9 @@ public final class FieldProjection {
      * What a version's list of names comes to.
      *
      * @param places of each name in turn, as far as the last that has any
+     * @param hasParts whether any that has a place is a part of a counter or a set
      */
-    record Layout(byte[] names, byte[] places, byte[] keptNames) {}
+    record Layout(byte[] names, byte[] places, byte[] keptNames, boolean hasParts) {}
 
     private final byte[][] names;
 
@@ -77,8 +79,11 @@ public final class FieldProjection {
         return names.length;
     }
 
-    /** The places of the field whose name is the {@link EntrySlice} that lies here. */
+    /** The places of the field whose name is the {@link EntrySlice} that lies here. A part has its field's. */
     private int placesOf(byte[] bytes, int from, int to) {
+        if (partAt(bytes, from, to) instanceof PartName part) {
+            return placesOf(part.field());
+        }
         int places = 0;
         for (int place = 0; place < names.length; place++) {
             byte[] name = names[place];
@@ -87,6 +92,15 @@ public final class FieldProjection {
             }
         }
         return places;
+    }
+
+    int placesOf(String field) {
+        EntrySlice name = EntrySlice.of(field);
+        return placesOf(name.bytes(), name.from(), name.to());
+    }
+
+    static @Nullable PartName partAt(byte[] bytes, int from, int to) {
+        return PartName.parse(new EntrySlice(bytes, from, to));
     }
 
     /** As {@link #placesOf}, for a tombstone's field, where none stands for all. */
@@ -107,6 +121,7 @@ public final class FieldProjection {
         ByteWriter places = new ByteWriter();
         ByteWriter keptNames = new ByteWriter();
         int throughLastKept = 0;
+        boolean hasParts = false;
         for (int name = from, end; name < to; name = end) {
             end = EntrySlice.endOf(bytes, name);
             int own = placesOf(bytes, name, end);
@@ -114,10 +129,11 @@ public final class FieldProjection {
             if (own != 0) {
                 keptNames.raw(bytes, name, end - name);
                 throughLastKept = places.size();
+                hasParts |= partAt(bytes, name, end) != null;
             }
         }
         places.truncate(throughLastKept);
-        var layout = new Layout(Arrays.copyOfRange(bytes, from, to), places.toBytes(), keptNames.toBytes());
+        var layout = new Layout(Arrays.copyOfRange(bytes, from, to), places.toBytes(), keptNames.toBytes(), hasParts);
         if (to - from <= MAX_REMEMBERED_BYTES) {
             recent[slot] = layout;
         }

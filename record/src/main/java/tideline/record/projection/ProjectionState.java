@@ -3,10 +3,13 @@ package tideline.record.projection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.LongTable;
+import tideline.record.Field;
+import tideline.record.Merged;
 import tideline.record.entry.EntryScanner;
 import tideline.record.entry.EntrySlice;
 import tideline.record.entry.RecordVersion;
@@ -32,6 +35,9 @@ public final class ProjectionState {
         int keep(int place, byte[] json, int from, int to);
     }
 
+    /** The stamp of a version whose values were worked out from the whole record, and cannot be merged. */
+    private static final long COMPUTED = -1;
+
     private record Span(long clock, long afterTick, long tick, int places) {}
 
     private final FieldProjection fields;
@@ -48,6 +54,7 @@ public final class ProjectionState {
     private long[] goneThrough = new long[4 * FieldProjection.MAX_PLACES];
 
     private int goneThroughSize;
+    private boolean hasMetParts;
 
     public ProjectionState(FieldProjection fields, ValueKeeper keeper) {
         this.fields = fields;
@@ -59,11 +66,27 @@ public final class ProjectionState {
         clocks = null;
         goneThroughSize = 0;
         spans.clear();
+        hasMetParts = false;
     }
 
     /** Whether it has been given nothing that bears on the fields. */
     public boolean isEmpty() {
-        return size == 0 && clocks == null && spans.isEmpty();
+        return size == 0 && clocks == null && spans.isEmpty() && !hasMetParts;
+    }
+
+    /** Whether it has met a counter or a set, whose value only the whole record can give. Old versions must be added last. */
+    public boolean needsWholeRecord() {
+        return hasMetParts || (size > 0 && versions[size - 1].stamp == COMPUTED);
+    }
+
+    /** Starts again with what readers see. There is always a version, so that the record's next change is noticed. */
+    public void takeWhole(@Nullable Merged record) {
+        clear();
+        ProjectionVersion shown = addComputed();
+        if (record != null) {
+            record.body().forEach(field -> keep(field, shown));
+            record.conflicts().forEach(conflict -> keep(conflict.field(), addComputed()));
+        }
     }
 
     /** @param known the writes that earlier steps have brought, if there were any */
@@ -71,11 +94,9 @@ public final class ProjectionState {
         for (EntryScanner entry = new EntryScanner(bytes, offset, length); entry.next(); ) {
             if (entry.isTombstone()) {
                 // Even a known write's: the tombstones that a snapshot's join makes up carry old tags.
-                noteGone(
-                        entry.clock,
-                        entry.afterTick,
-                        entry.tick,
-                        fields.placesRemovedBy(bytes, entry.namesFrom, entry.end));
+                int places = fields.placesRemovedBy(bytes, entry.namesFrom, entry.end);
+                hasMetParts |= places != 0 && FieldProjection.partAt(bytes, entry.namesFrom, entry.end) != null;
+                noteGone(entry.clock, entry.afterTick, entry.tick, places);
             } else if (known == null || !known.covers(entry.clock, entry.tick)) {
                 addVersion(entry);
             }
@@ -181,7 +202,9 @@ public final class ProjectionState {
         version.blank = 0;
         byte[] bytes = entry.bytes;
         int value = entry.valuesFrom;
-        for (byte named : fields.layoutOf(entry).places()) {
+        FieldProjection.Layout layout = fields.layoutOf(entry);
+        hasMetParts |= layout.hasParts();
+        for (byte named : layout.places()) {
             EntrySlice json = new EntrySlice(bytes, value, EntrySlice.endOf(bytes, value));
             int places = Byte.toUnsignedInt(named);
             if (json.isNone()) {
@@ -203,6 +226,24 @@ public final class ProjectionState {
             version.tick = entry.tick;
             version.isOld = false;
             size++;
+        }
+    }
+
+    private ProjectionVersion addComputed() {
+        ProjectionVersion version = addOldVersion();
+        version.kind = RecordVersion.KEEP;
+        version.stamp = COMPUTED;
+        version.valued = version.blank = 0;
+        version.clock = version.tick = 0;
+        return version;
+    }
+
+    private void keep(Field field, ProjectionVersion version) {
+        byte[] json = Objects.requireNonNull(field.json());
+        for (int places = fields.placesOf(field.name()); places != 0; places &= places - 1) {
+            int place = Integer.numberOfTrailingZeros(places);
+            version.valued |= 1 << place;
+            version.values[place] = keeper.keep(place, json, 0, json.length);
         }
     }
 

@@ -117,6 +117,7 @@ public final class HttpApi implements Handler {
                 Route.of("GET /v1/records/*/*?" + WAIT, READ, reads::get),
                 Route.of("PUT /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PUT, call)),
                 Route.of("PATCH /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PATCH, call)),
+                Route.of("POST /v1/records/*/*?merge&resolves&" + WAIT, WRITE, writes::update),
                 Route.of("DELETE /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.DELETE, call)),
                 Route.of("POST /v1/batch?merge&" + WAIT, WRITE, writes::batch),
                 Route.of("GET /v1/records/*?prefix&after&limit&" + WITHIN, READ, reads::scan),

@@ -12,6 +12,7 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.merge.RecordState;
 import tideline.record.origin.WritePreparer;
+import tideline.record.update.UpdatedFields;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.WriteSet;
@@ -56,6 +57,11 @@ final class MapOnlyStore implements Store {
     @Override
     public List<Write> prepareAsGiven(Function<View, List<Write>> make, String writer) {
         return make.apply(view());
+    }
+
+    @Override
+    public UpdatedFields updatedFields() {
+        return new UpdatedFields();
     }
 
     @Override

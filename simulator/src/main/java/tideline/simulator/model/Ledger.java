@@ -199,6 +199,10 @@ public final class Ledger {
         givenUp = givenUp.plus(lost);
     }
 
+    public WriteSet givenUp() {
+        return givenUp;
+    }
+
     public void noteLossAcceptedAt(String replica) {
         acceptors.add(replica);
     }

@@ -25,6 +25,10 @@ final class FaultsUnderLoad {
     /** @throws Violation if a check fails */
     void run(Nemesis nemesis) {
         watchForRot();
+        var counters = new CounterTraffic(fleet);
+        if (fleet.usesCounters()) {
+            counters.runUntilStopOf(nemesis);
+        }
         load(fleet.nowMillis() + random.nextInt(20_000, 90_000), () -> false);
         nemesis.stop();
         fleet.tell(() -> "healing");
@@ -45,6 +49,7 @@ final class FaultsUnderLoad {
         if (!nemesis.hasReplacedDisks() && !operator.hasSteppedIn()) {
             fleet.convergence().requireNothingLost();
         }
+        counters.requireExactSums();
         fleet.convergence().requireRest();
         // Last, so that a run which was only slow has still been held to every promise.
         Violation.unless(

@@ -2,6 +2,7 @@ package tideline.simulator.run;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -36,6 +37,8 @@ final class Nemesis {
 
     /** It is out of the fleet's list meanwhile, though a fault that lay in wait may still strike it. */
     private @Nullable Machine reverting;
+
+    private Consumer<Revert> branchListener = _ -> {};
 
     /** It has faults of its own, so it is never reverted. */
     private @Nullable Machine crashing;
@@ -177,6 +180,11 @@ final class Nemesis {
 
     boolean mayDestroyData() {
         return faults.stream().anyMatch(Fault::destroysData);
+    }
+
+    /** For each side of a revert, once the machine has been given its other writes there. */
+    void onEachBranch(Consumer<Revert> listener) {
+        branchListener = listener;
     }
 
     /** A revert that has begun is seen through, even after {@link #stop}. */
@@ -396,12 +404,19 @@ final class Nemesis {
                 && train.settings().role() == Role.TRAIN;
         if (isSafe
                 && reverting == null
+                // Once there are counters, an older replica gets nothing until it is upgraded.
+                && !(fleet.usesCounters() && train.settings().linkVersion() < ProtocolVersions.NEWEST)
                 && fleet.machinesThatAre(Role.TRAIN).size() > 1
                 && fleet.machines().remove(train)) {
             reverting = train;
             train.repair();
-            var revert = new Revert(fleet, train, random.nextInt(3));
+            var revert = new Revert(
+                    fleet,
+                    train,
+                    random.nextInt(3),
+                    CounterTraffic.isAllowedAt(train, fleet) && train.scope().isAll());
             revert.write("first", 1 + random.nextInt(8));
+            branchListener.accept(revert);
             long revertMillis = fleet.nowMillis() + millis;
             revert.once(
                     () -> revert.areAllAnswered()
@@ -425,6 +440,7 @@ final class Nemesis {
 
     private void writeAgain(Revert revert, Machine train, WriteSet first) {
         revert.write("second", random.nextInt(10));
+        branchListener.accept(revert);
         fleet.timeline()
                 .after(
                         random.nextInt(3) * random.nextLong(5_000),
@@ -453,7 +469,7 @@ final class Nemesis {
         return random.nextInt(pick(List.of(200, 3_000, 15_000, 60_000)));
     }
 
-    private void later(int delayMillis, Runnable action) {
+    void later(int delayMillis, Runnable action) {
         fleet.timeline().after(delayMillis, () -> {
             if (!stopped) {
                 action.run();

@@ -12,10 +12,10 @@ import tideline.simulator.world.Fleet;
 
 /** Runs a range of seeds on several threads, a world to a thread, and adds up what they reached. */
 public final class SeedBatch {
-    record Failure(Simulation simulation, long seed, Throwable cause) {
+    record Failure(String command, long seed, Throwable cause) {
         @Override
         public String toString() {
-            return "seed %d: %s%nreplay: %s --seed %d --seeds 1".formatted(seed, cause, simulation.command(), seed);
+            return "seed %d: %s%nreplay: %s --seed %d --seeds 1".formatted(seed, cause, command, seed);
         }
     }
 
@@ -25,12 +25,27 @@ public final class SeedBatch {
     private long steps;
     private long simulatedMillis;
 
-    private SeedBatch() {}
+    private final boolean usesCounters;
+
+    private SeedBatch(boolean usesCounters) {
+        this.usesCounters = usesCounters;
+    }
 
     /** Prints each failure as it happens, and starts no more seeds once {@code mostFailures} have failed. */
     public static SeedBatch run(
             Simulation simulation, long first, long count, int threads, int mostFailures, LongConsumer progress) {
-        SeedBatch seeds = new SeedBatch();
+        return run(simulation, false, first, count, threads, mostFailures, progress);
+    }
+
+    public static SeedBatch run(
+            Simulation simulation,
+            boolean usesCounters,
+            long first,
+            long count,
+            int threads,
+            int mostFailures,
+            LongConsumer progress) {
+        SeedBatch seeds = new SeedBatch(usesCounters);
         AtomicLong started = new AtomicLong();
         Runnable worker = () -> {
             for (long i = started.getAndIncrement();
@@ -70,9 +85,9 @@ public final class SeedBatch {
 
     private void runOne(Simulation simulation, long seed) {
         try {
-            passed(simulation.run(new Fleet(seed)));
+            passed(simulation.run(new Fleet(seed).withCounters(usesCounters)));
         } catch (Violation | RuntimeException cause) {
-            failed(new Failure(simulation, seed, cause));
+            failed(new Failure(simulation.command() + (usesCounters ? " --counters" : ""), seed, cause));
         }
     }
 

@@ -18,8 +18,10 @@ import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.merge.RecordState;
+import tideline.record.origin.UpdateExpander;
 import tideline.record.range.RangeSet;
 import tideline.record.range.Scope;
+import tideline.record.update.UpdatedFields;
 import tideline.simulator.audit.AuditedStore;
 import tideline.simulator.audit.StoreImage;
 import tideline.simulator.model.Ledger;
@@ -48,6 +50,7 @@ public final class MemoryStore implements AuditedStore {
     private final long batchLimitBytes;
     private final Runnable touchDisk;
     private final CheckedWritePreparer standings;
+    private final UpdatedFields updatedFields = new UpdatedFields();
     private StoreContents shown;
     private StoreContents flushed;
     private int openSnapshots;
@@ -64,6 +67,7 @@ public final class MemoryStore implements AuditedStore {
         this.standings = new CheckedWritePreparer(ledger);
         this.shown = onDisk;
         this.flushed = onDisk;
+        noteParts(onDisk);
     }
 
     @Override
@@ -114,7 +118,8 @@ public final class MemoryStore implements AuditedStore {
     @Override
     public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, WallTime now) {
         flushIfCrowded();
-        List<Edit> edits = choose.apply(shown);
+        List<Edit> edits =
+                new UpdateExpander(updatedFields, shown::stateOf).expand(choose.apply(shown), first, now.millis());
         MemoryDraft.refuseHeavy(edits);
         List<Write> writes = standings.prepare(shown, edits, first, now);
         ledger.propose(writes, writer, shown.writes());
@@ -131,7 +136,15 @@ public final class MemoryStore implements AuditedStore {
 
     @Override
     public Draft draft(Function<View, List<Edit>> choose, String writer, long clock) {
-        return new MemoryDraft(this, standings, ledger, lineage, choose.apply(shown), writer);
+        List<Edit> edits = new UpdateExpander(updatedFields, shown::stateOf)
+                .expandForDraft(
+                        choose.apply(shown), clock, new CausalContext(lineage, shown.applied()), shown.highestStamp());
+        return new MemoryDraft(this, standings, ledger, lineage, edits, writer);
+    }
+
+    @Override
+    public UpdatedFields updatedFields() {
+        return updatedFields;
     }
 
     @Override
@@ -271,6 +284,14 @@ public final class MemoryStore implements AuditedStore {
         flushed = shown;
     }
 
+    private void noteParts(StoreContents contents) {
+        contents.records()
+                .forEach((key, state) -> state.survivors().stream()
+                        .flatMap(version -> version.names().parts().stream())
+                        .filter(name -> !name.isNone())
+                        .forEach(name -> updatedFields.note(key.collection(), name.text())));
+    }
+
     private void flushIfCrowded() {
         if (shown.writes().size() - flushed.writes().size() > MOST_UNFLUSHED_WRITES) {
             flush();
@@ -302,6 +323,7 @@ public final class MemoryStore implements AuditedStore {
             if (scope().contains(write.key())) {
                 records.merge(write.key(), RecordState.of(write), RecordState::merge);
             }
+            updatedFields.note(write.key(), write.fields());
             highestStamp = Math.max(highestStamp, write.stamp());
         }
         ClockMap applied = shown.applied();
@@ -319,6 +341,7 @@ public final class MemoryStore implements AuditedStore {
     void install(StoreContents snapshot, WriteSet leftOut) {
         ledger.requireWithin(leftOut, shown.writes(), "a snapshot left out writes that are not applied");
         SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
+        noteParts(snapshot);
         snapshot.records().forEach((key, state) -> records.merge(key, state, RecordState::merge));
         records.keySet().removeIf(key -> !scope().contains(key));
         shown = new StoreContents(

@@ -6,11 +6,15 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.CausalContext;
+import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.WallTime;
 import tideline.record.Edit;
 import tideline.record.Write;
+import tideline.record.origin.UpdateExpander;
 import tideline.record.origin.WritePreparer;
+import tideline.record.update.UpdatedFields;
 import tideline.simulator.audit.ReadAudit;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.StoreContents;
@@ -32,6 +36,7 @@ final class CheckedDraft implements Draft {
 
     CheckedDraft(
             Store store,
+            Lineage lineage,
             Supplier<StoreContents> shown,
             Fleet fleet,
             StampAudit stampAudit,
@@ -45,8 +50,11 @@ final class CheckedDraft implements Draft {
         seen = shown.get();
         draft = store.draft(
                 view -> {
-                    edits.addAll(choose.apply(view));
-                    return edits;
+                    List<Edit> asked = choose.apply(view);
+                    edits.addAll(new UpdateExpander(UpdatedFields.all(), seen::stateOf)
+                            .expandForDraft(
+                                    asked, clock, new CausalContext(lineage, view.applied()), view.highestStamp()));
+                    return asked;
                 },
                 writer,
                 clock);

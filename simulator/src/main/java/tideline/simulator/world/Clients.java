@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,6 +16,8 @@ import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Write;
+import tideline.record.update.PartName;
+import tideline.record.update.WrongTypeException;
 import tideline.simulator.audit.RandomIndexQueries;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.Milestone;
@@ -89,6 +92,11 @@ public final class Clients {
     }
 
     public void write(Machine machine, List<Edit> edits) {
+        write(machine, edits, _ -> {});
+    }
+
+    /** @param then is given the answer, once that has been checked */
+    public void write(Machine machine, List<Edit> edits, Consumer<WriteOutcome> then) {
         SimulatedProcess process = machine.process();
         long sentAtMillis = fleet.nowMillis();
         awaited.add(process);
@@ -104,8 +112,12 @@ public final class Clients {
                         case WriteOutcome.Saved(List<Tag> tags) -> onSaved(machine, edits, tags);
                         case WriteOutcome.DiskFull() -> onRefused(machine, edits, sentAtMillis);
                         case WriteOutcome.PreconditionFailed _ -> throw new IllegalStateException("none was given");
+                        case WriteOutcome.Failed(WrongTypeException wrong) ->
+                            Violation.unless(
+                                    wrong.key().collection().equals("defects"), "%s has the wrong type", wrong.key());
                         case WriteOutcome.Failed(var cause) -> throw cause;
                     }
+                    then.accept(outcome);
                 }));
     }
 
@@ -131,7 +143,8 @@ public final class Clients {
             Write write = ledger.write(ledger.numberOf(tags.get(i)));
             Edit edit = edits.get(i);
             Violation.unless(
-                    write.key().equals(edit.key()) && write.fields().equals(edit.fields()),
+                    write.key().equals(edit.key())
+                            && plainFieldsOf(write.fields()).equals(plainFieldsOf(edit.fields())),
                     "%s got the tag of %s",
                     edit,
                     write);
@@ -167,6 +180,13 @@ public final class Clients {
         Violation.unless(machine.diskWasLimitedSince(sentAtMillis), "a write was refused, though the disk had room");
         edits.forEach(edit -> edit.fields().stream().filter(Clients::isUnique).forEach(refused::add));
         fleet.milestones().count(Milestone.WRITE_REFUSED);
+    }
+
+    /** A replica makes its own parts for counters and sets, which are judged by what they add up to. */
+    private static List<Field> plainFieldsOf(List<Field> fields) {
+        return fields.stream()
+                .filter(field -> PartName.parse(field.name()) == null)
+                .toList();
     }
 
     private static boolean isUnique(Field field) {

@@ -1,17 +1,23 @@
 package tideline.simulator.world;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
+import tideline.record.Merged;
 import tideline.record.Op;
+import tideline.record.update.Operators;
 import tideline.simulator.model.Ledger;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
@@ -39,11 +45,21 @@ public final class Revert {
     private WriteSet acknowledged = WriteSet.EMPTY;
     private final List<SimulatedProcess> awaited = new ArrayList<>();
     private final Map<Tag, Key> tagged = new HashMap<>();
+    private final boolean usesCounter;
+    private long requestedSum;
+    private long savedSum;
     private long setBackMillis;
     private boolean isSignalled;
 
     /** Restarts the replica, has it make so many writes, and takes the snapshot before any of them has left it. */
     public Revert(Fleet fleet, Machine machine, int writesBefore) {
+        this(fleet, machine, writesBefore, false);
+    }
+
+    /** @param usesCounter whether it has a counter, to which it adds 1 and 4 before the snapshot */
+    public Revert(Fleet fleet, Machine machine, int writesBefore, boolean usesCounter) {
+        this.usesCounter = usesCounter;
+        requestedSum = usesCounter ? 1 + 4 : 0;
         this.fleet = fleet;
         this.machine = machine;
         this.writesBefore = writesBefore;
@@ -71,6 +87,41 @@ public final class Revert {
         Key key = editsOf(label, 1).getFirst().key();
         deleted.add(key);
         request(writer, List.of(new Edit(Op.DELETE, Merge.KEEP, key, List.of(), List.of())));
+    }
+
+    public boolean usesCounter() {
+        return usesCounter;
+    }
+
+    /** Adds to a counter that the other side of the revert adds to as well. Each amount is the next power of four. */
+    public void increment() {
+        long amount = 3 * requestedSum + 1;
+        requestedSum += amount;
+        request(machine, List.of(incrementBy(amount)), () -> savedSum |= amount);
+    }
+
+    /** The sum that a replica shows, and then any that are in conflict with it. */
+    public List<Long> sumsAt(Machine reader) {
+        if (!(reader.process().store().shown().get(counterKey()) instanceof Merged record)) {
+            return List.of(0L);
+        }
+        return Stream.concat(record.body().stream(), record.conflicts().stream().map(Merged.Conflict::field))
+                .map(field -> Long.parseLong(new String(Objects.requireNonNull(field.json()), UTF_8)))
+                .toList();
+    }
+
+    /** Whether a sum has each saved increment once, and nothing that was not sent. */
+    public boolean isExact(long sum) {
+        return (sum & savedSum) == savedSum && (sum & ~requestedSum) == 0;
+    }
+
+    /**
+     * Whether the sum that is shown is exact. If no log says where the two sides part, the increment of 4 from before the
+     * snapshot may count twice in it, provided that a conflict has a sum in which none does.
+     */
+    public boolean isExactOrSaysWhy(List<Long> sums) {
+        return isExact(sums.getFirst())
+                || (sums.size() == 2 && isExact(sums.getFirst() - 4) && (sums.getLast() & ~requestedSum) == 0);
     }
 
     /** A process that another fault has ended will never answer. */
@@ -137,9 +188,13 @@ public final class Revert {
     private void comeToSnapshot() {
         machine.startWithSeed(seed);
         Violation.unless(machine.isUp(), "%s did not start", machine);
-        if (writesBefore > 0) {
+        List<Edit> before = new ArrayList<>(editsOf("before", writesBefore));
+        if (usesCounter) {
+            before.addAll(List.of(incrementBy(1), incrementBy(4)));
+        }
+        if (!before.isEmpty()) {
             // The stamps of a second commit would depend on how long the disk took over the first.
-            request(machine, editsOf("before", writesBefore));
+            request(machine, before, () -> savedSum |= usesCounter ? 1 + 4 : 0);
         }
     }
 
@@ -161,7 +216,19 @@ public final class Revert {
                 .toList();
     }
 
+    private Key counterKey() {
+        return new Key(Ledger.FORKED_COLLECTION, name + "-counter");
+    }
+
+    private Edit incrementBy(long amount) {
+        return new Edit(Op.PATCH, Merge.KEEP, counterKey(), List.of(Operators.increment("n", amount)), List.of());
+    }
+
     private void request(Machine writer, List<Edit> edits) {
+        request(writer, edits, () -> {});
+    }
+
+    private void request(Machine writer, List<Edit> edits, Runnable onSaved) {
         SimulatedProcess process = writer.process();
         awaited.add(process);
         writer.loop()
@@ -173,6 +240,7 @@ public final class Revert {
                         for (int i = 0; i < edits.size(); i++) {
                             noteSaved(edits.get(i).key(), tags.get(i));
                         }
+                        onSaved.run();
                     }
                 }));
     }

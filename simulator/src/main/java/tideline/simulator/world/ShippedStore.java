@@ -19,9 +19,11 @@ import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.large.LargeRecord;
+import tideline.record.origin.UpdateExpander;
 import tideline.record.origin.WritePreparer;
 import tideline.record.range.RangeSet;
 import tideline.record.range.Scope;
+import tideline.record.update.UpdatedFields;
 import tideline.simulator.audit.AuditedStore;
 import tideline.simulator.audit.QueryAudit;
 import tideline.simulator.audit.ReadAudit;
@@ -197,8 +199,10 @@ final class ShippedStore implements AuditedStore {
                 writer,
                 first,
                 now);
+        List<Edit> expanded =
+                new UpdateExpander(UpdatedFields.all(), shown::stateOf).expand(edits, first, now.millis());
         List<Write> wanted =
-                new WritePreparer(shown::stateOf).prepare(edits, first, stampAudit.check(writes, shown, now));
+                new WritePreparer(shown::stateOf).prepare(expanded, first, stampAudit.check(writes, shown, now));
         ReadAudit.requireSameEffect(writes, wanted, shown);
         fleet.ledger().propose(writes, writer, shown.writes());
         return writes;
@@ -214,7 +218,12 @@ final class ShippedStore implements AuditedStore {
 
     @Override
     public Draft draft(Function<View, List<Edit>> choose, String writer, long clock) {
-        return new CheckedDraft(store, this::shown, fleet, stampAudit, choose, writer, clock);
+        return new CheckedDraft(store, lineage, this::shown, fleet, stampAudit, choose, writer, clock);
+    }
+
+    @Override
+    public UpdatedFields updatedFields() {
+        return store.updatedFields();
     }
 
     @Override

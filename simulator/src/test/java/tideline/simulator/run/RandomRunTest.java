@@ -39,6 +39,17 @@ class RandomRunTest {
         assertTrue(seeds.milestones().of(Milestone.BLIND_WRITE) > 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"PROTOCOL", "DAMAGE"})
+    void everyIncrementCountsOnce(Simulation simulation) {
+        int threads = Runtime.getRuntime().availableProcessors();
+
+        assertEquals(
+                List.of(),
+                SeedBatch.run(simulation, true, 1, isCi() ? 20 : 6, threads, 1, _ -> {})
+                        .failures());
+    }
+
     @EnabledIf("isCi")
     @ParameterizedTest
     @CsvSource({"PROTOCOL, 50", "REVOCATIONS, 20", "DAMAGE, 30"})

@@ -13,6 +13,8 @@ import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.range.RangeSet;
 import tideline.record.range.Scope;
+import tideline.record.update.UpdatedFields;
+import tideline.record.update.WrongTypeException;
 
 /**
  * The merged state of the writes applied so far. The log is its write-ahead log: after a crash it holds at least what
@@ -52,6 +54,7 @@ public interface Store extends AutoCloseable {
      * @param choose picks the edits, given the very view that their writes are made from. So a write never replaces a
      *     value that arrived after its precondition was checked.
      * @param first its clock need not be in the lineage yet
+     * @throws WrongTypeException if an edit's operator does not suit its field
      * @throws TooHeavyException if that would take long, or much memory
      */
     List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, WallTime now);
@@ -157,6 +160,9 @@ public interface Store extends AutoCloseable {
 
     @Override
     void close();
+
+    /** Where it may have counters or sets, which release 0.4.0 cannot read. From any thread, without blocking. */
+    UpdatedFields updatedFields();
 
     /** Whether a user or a role has ever been saved, which release 0.4.0 cannot read. It may read one block. */
     default boolean hasUsers() {

@@ -8,6 +8,7 @@ import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.TickRanges;
 import tideline.record.range.Scope;
+import tideline.record.update.UpdatedFields;
 
 /**
  * Which writes some rows add up to.
@@ -27,31 +28,43 @@ public record AppliedMaps(ClockMap map, long highestStamp, ReclaimProgress recla
     /** And this while it has a scope, since an older version would take it for a full store. */
     private static final int FORMAT_WITH_SCOPE = 4;
 
+    /** And this from its first counter or set on. The label then ends with the store's {@link UpdatedFields}. */
+    private static final int FORMAT_WITH_UPDATES = 5;
+
     static boolean allowsOverflows(byte @Nullable [] label) {
         return label != null && label[0] >= FORMAT_WITH_OVERFLOWS;
     }
 
     public static AppliedMaps fromLabel(byte @Nullable [] label) {
+        return fromLabel(label, new UpdatedFields());
+    }
+
+    /** @param updated is given the label's filter */
+    static AppliedMaps fromLabel(byte @Nullable [] label, UpdatedFields updated) {
         if (label == null || label.length == 0) {
             return new AppliedMaps(ClockMap.EMPTY, 0, ReclaimProgress.NONE, Scope.ALL);
         }
         ByteReader in = new ByteReader(label);
         int format = in.oneByte();
-        if (format < FORMAT || format > FORMAT_WITH_SCOPE) {
+        if (format < FORMAT || format > FORMAT_WITH_UPDATES) {
             throw new IllegalStateException(
-                    "the store has format %d, and this version reads up to %d".formatted(format, FORMAT_WITH_SCOPE));
+                    "the store has format %d, and this version reads up to %d".formatted(format, FORMAT_WITH_UPDATES));
         }
-        return new AppliedMaps(
+        var maps = new AppliedMaps(
                 ClockMap.readFrom(in),
                 in.fixedLong(),
                 format >= FORMAT_WITH_RECLAMATION ? ReclaimProgress.readFrom(in) : ReclaimProgress.NONE,
                 format >= FORMAT_WITH_SCOPE ? Scope.readFrom(in) : Scope.ALL);
+        if (format >= FORMAT_WITH_UPDATES) {
+            updated.restore(in.sized());
+        }
+        return maps;
     }
 
-    byte[] toLabel(boolean hasOverflows) {
+    byte[] toLabel(boolean hasOverflows, UpdatedFields updated) {
         boolean reclaims = !reclaimProgress.map().isEmpty();
         int ofFullStore = reclaims ? FORMAT_WITH_RECLAMATION : hasOverflows ? FORMAT_WITH_OVERFLOWS : FORMAT;
-        int format = scope.isAll() ? ofFullStore : FORMAT_WITH_SCOPE;
+        int format = !updated.isEmpty() ? FORMAT_WITH_UPDATES : scope.isAll() ? ofFullStore : FORMAT_WITH_SCOPE;
         ByteWriter out = new ByteWriter().oneByte(format);
         map.writeTo(out);
         out.fixedLong(highestStamp);
@@ -60,6 +73,9 @@ public record AppliedMaps(ClockMap map, long highestStamp, ReclaimProgress recla
         }
         if (format >= FORMAT_WITH_SCOPE) {
             scope.writeTo(out);
+        }
+        if (format >= FORMAT_WITH_UPDATES) {
+            out.sized(updated.toBytes());
         }
         return out.toBytes();
     }

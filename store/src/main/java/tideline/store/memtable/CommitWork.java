@@ -18,9 +18,12 @@ final class CommitWork {
         leftBytes = maxBytes;
     }
 
-    synchronized void add(RecordEdits record, long readBytes) {
-        long bytes = readBytes + FIELD_BYTES * record.fields();
-        weights.put(record.key(), bytes);
+    void add(RecordEdits record, long readBytes) {
+        add(record.key(), readBytes + FIELD_BYTES * record.fields());
+    }
+
+    synchronized void add(Key key, long bytes) {
+        weights.put(key, bytes);
         leftBytes -= bytes;
         if (leftBytes < 0) {
             throw refusal();

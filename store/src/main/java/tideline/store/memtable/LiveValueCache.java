@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
@@ -118,6 +119,16 @@ public final class LiveValueCache {
         reading.kept.forEach(known::put);
         next = new Tag(first.clock(), first.tick() + writes.size());
         return writes;
+    }
+
+    /** Finds records for one commit, until they come to more than it may read. */
+    public Function<Key, StoredRecord> boundedReader(Records view) {
+        var work = new CommitWork(maxWorkBytes);
+        return key -> {
+            StoredRecord held = view.find(key);
+            work.add(key, held.sizeBytes());
+            return held;
+        };
     }
 
     /** As {@code Store#isSpent}. */

@@ -19,6 +19,7 @@ import tideline.base.budget.Thresholds;
 import tideline.clock.Lineage;
 import tideline.record.Key;
 import tideline.record.range.Scope;
+import tideline.record.update.UpdatedFields;
 import tideline.store.memtable.StoreState.Layer;
 import tideline.store.rocks.DiskView;
 import tideline.store.rocks.RangeCompaction;
@@ -57,6 +58,7 @@ public final class MemtableSet implements AutoCloseable {
     private final FlushSchedule schedule;
     private final LongAdder appliedBytes = new LongAdder();
     private final AtomicLong installs = new AtomicLong();
+    private final UpdatedFields updatedFields = new UpdatedFields();
     private volatile StoreState contents;
     private final Lock ingesting;
     private volatile long usersChangedAtStep;
@@ -78,13 +80,18 @@ public final class MemtableSet implements AutoCloseable {
         this.schedule = new FlushSchedule(budget, spiller, host);
         DiskView disk = database.diskView();
         try {
-            contents = StoreState.of(disk);
+            contents = StoreState.of(disk, updatedFields);
             hasOverflows = AppliedMaps.allowsOverflows(disk.label());
         } catch (RuntimeException e) {
             disk.release();
             database.close();
             throw e;
         }
+    }
+
+    /** Each label saves it. So it must hear of parts before their rows are added. */
+    public UpdatedFields updatedFields() {
+        return updatedFields;
     }
 
     public StoreState contents() {
@@ -277,7 +284,7 @@ public final class MemtableSet implements AutoCloseable {
                 throw new IllegalStateException("the store has writes");
             }
             try (StagedFiles nothing = database.stage()) {
-                ingest(nothing, empty.with(scope), (_, rows) -> StoreState.of(rows));
+                ingest(nothing, empty.with(scope), (_, rows) -> StoreState.of(rows, updatedFields));
             }
         });
     }
@@ -364,7 +371,7 @@ public final class MemtableSet implements AutoCloseable {
     private void ingest(StagedFiles staging, AppliedMaps label, BiFunction<StoreState, DiskView, StoreState> change) {
         beforeIngest.run();
         hasOverflows = hasOverflows || staging.hasOverflows();
-        database.ingest(staging, label.toLabel(hasOverflows));
+        database.ingest(staging, label.toLabel(hasOverflows, updatedFields));
         replaceDisk(change);
     }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.record.update.UpdatedFields;
 import tideline.store.rocks.DiskView;
 import tideline.store.rocks.RunFile;
 import tideline.store.row.SortedRun;
@@ -38,8 +39,8 @@ public record StoreState(Disk disk, List<Layer> flushing, List<Layer> fresh, App
         }
     }
 
-    static StoreState of(DiskView rows) {
-        AppliedMaps flushed = AppliedMaps.fromLabel(rows.label());
+    static StoreState of(DiskView rows, UpdatedFields updated) {
+        AppliedMaps flushed = AppliedMaps.fromLabel(rows.label(), updated);
         return new StoreState(new Disk(rows, flushed, 0), List.of(), List.of(), flushed, 0);
     }
 

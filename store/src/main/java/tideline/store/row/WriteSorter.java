@@ -60,7 +60,7 @@ public final class WriteSorter {
             return List.of(blocks(blocks, watch));
         }
         List<DecodedBlock> decoded = blocks.stream().map(Block::decoded).toList();
-        decoded.forEach(block -> watch.note(block.allReplaced()));
+        decoded.forEach(block -> report(block, watch));
         long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElseThrow();
         List<Write> tooLarge = new ArrayList<>();
         PackingBuffer buffer = SPARE_PACKING.get();
@@ -71,9 +71,14 @@ public final class WriteSorter {
         return tooLarge.isEmpty() ? List.of(run) : List.of(run, writes(tooLarge));
     }
 
+    private static void report(DecodedBlock decoded, TombstoneListener watch) {
+        watch.note(decoded.allReplaced());
+        decoded.shapes().forEach(shape -> shape.names().forEach(name -> watch.noteName(shape.collection(), name)));
+    }
+
     private static void add(DecodedBlock decoded, SortBuffer sortBuffer, TombstoneListener watch) {
         BlockEntries entries = new BlockEntries(decoded);
-        watch.note(decoded.allReplaced());
+        report(decoded, watch);
         byte[][] prefixes = decoded.shapes().stream()
                 .map(shape -> RowKeys.of(shape.collection(), ""))
                 .toArray(byte[][]::new);

@@ -60,7 +60,7 @@ final class BlindStamps {
     }
 
     private static Edit asKeep(Edit edit) {
-        return new Edit(edit.op(), Merge.KEEP, edit.key(), edit.fields(), edit.resolves());
+        return new Edit(edit.op(), Merge.KEEP, edit.key(), edit.fields(), edit.resolves()).withAuthor(edit.author());
     }
 
     /** The file is a few seconds behind. The logs that were set aside have the rest, and the outbox has the parked writes. */

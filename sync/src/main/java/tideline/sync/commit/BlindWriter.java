@@ -21,6 +21,7 @@ import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
 import tideline.record.origin.BlindConflicts;
 import tideline.record.origin.BlindEdit;
+import tideline.record.update.BlindUpdater;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.StoreFailedException;
 import tideline.store.api.View;
@@ -43,6 +44,7 @@ final class BlindWriter {
     private final BlindStamps stamps;
     private final SideClock clock;
     private BlindConflicts conflicts = new BlindConflicts();
+    private BlindUpdater updates = new BlindUpdater();
     private @Nullable Tag last;
     private long runningHash = Parcel.FIRST_HASH;
 
@@ -96,13 +98,14 @@ final class BlindWriter {
                     Parcel.ofCommit(needs, blocks, runningHash, true),
                     fitted.writes().getLast().tag());
             idempotencyRecords.keep();
+            updates.noteSaved(fitted.writes());
         }
         return answers;
     }
 
     private FittedWrites prepare(List<ClientRequest> requests, Tag first, ClockMap needs, long wallMillis) {
-        List<Edit> edits =
-                requests.stream().flatMap(request -> request.edits().stream()).toList();
+        List<Edit> edits = updates.expand(
+                requests.stream().flatMap(request -> request.edits().stream()).toList(), first, wallMillis);
         Function<View, List<Write>> make = view -> {
             BlindStamps.Stamped stamped = stamps.choose(edits, view, wallMillis);
             return spared(BlindEdit.writesOf(stamped.edits(), first, env.causalContext(needs), stamped.stamps()), view);
@@ -145,7 +148,7 @@ final class BlindWriter {
             // A peer has given back ticks that this process never used, so the machine was reverted.
             clock.leave();
         }
-        if (conflicts.isFull()) {
+        if (conflicts.isFull() || updates.isFull()) {
             clock.leave();
         }
         long id = clock.id(chance);
@@ -154,6 +157,7 @@ final class BlindWriter {
         }
         last = null;
         conflicts = new BlindConflicts();
+        updates = new BlindUpdater();
         // The needs name the writer's earlier writes. As parents, any that are gone for good would strand this clock.
         if (!env.lineage().knows(id)) {
             env.lineage().add(new Clock(id, env.name(), List.of()));

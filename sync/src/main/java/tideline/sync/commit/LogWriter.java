@@ -205,6 +205,7 @@ final class LogWriter {
                 own,
                 fork.isShadowed() ? ShadowedWrites.find(env, fork.untraced()).copies() : fork.theirs(),
                 !fork.isOnCallersWord(env),
+                fork.isOwn(env) && !fork.lacksTheirs(),
                 ~newClock(now));
     }
 
@@ -319,7 +320,8 @@ final class LogWriter {
         List<BlindRemovals> made = new ArrayList<>(1);
         Function<View, List<Write>> make = view -> {
             made.add(new BlindRemovals(
-                    view::find, first, lastRemovalStamp, now.stampTime().millis()));
+                            view::find, first, lastRemovalStamp, now.stampTime().millis())
+                    .withUpdates(env.store().updatedFields(), new LoggedTotals(env.storage())));
             removals.addTo(made.getFirst(), held);
             return made.getFirst().writes();
         };

@@ -3,8 +3,10 @@ package tideline.sync.fork;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Clock;
@@ -13,8 +15,10 @@ import tideline.record.Key;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Block;
+import tideline.record.block.Blocks;
 import tideline.record.merge.RecordState;
 import tideline.record.origin.WriteRemains;
+import tideline.record.update.BranchLists;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
 import tideline.sync.host.Environment;
@@ -49,12 +53,18 @@ public final class ForkCopies {
     /** Copies are this replica's own writes, so a thief's made-up branch must not change users by way of them. */
     private final boolean mayCopyUsers;
 
+    private final boolean isExact;
     private TickSpan left;
     private @Nullable Batch batch;
     private boolean leavesTrace;
 
-    /** @param own this replica's writes that are to be copied, which may be none */
-    public ForkCopies(Environment env, TickSpan own, List<Block> theirs, boolean isPeerTrusted, long chance) {
+    /**
+     * @param own this replica's writes that are to be copied, which may be none
+     * @param isExact whether those are known to be the whole of its branch, and no more
+     */
+    public ForkCopies(
+            Environment env, TickSpan own, List<Block> theirs, boolean isPeerTrusted, boolean isExact, long chance) {
+        this.isExact = isExact;
         mayCopyUsers = env.isDepot() && isPeerTrusted;
         this.env = env;
         this.theirs = new ArrayDeque<>(theirs);
@@ -76,13 +86,27 @@ public final class ForkCopies {
      */
     public static List<Write> copiesOf(List<Write> originals, long agreedTick, Tag after, View view) {
         var records = new RecordOutlines(view, originals);
+        Map<Tag, Set<String>> totals = BranchLists.lastTotalsIn(originals);
         Function<Write, Optional<Write>> copyOf = write -> Optional.ofNullable(
-                WriteRemains.of(write, recordOf(write, records).survivors()).copy(write.tag(), agreedTick));
+                WriteRemains.of(write, recordOf(write, records).survivors())
+                        .copy(write.tag(), agreedTick, totals.getOrDefault(write.tag(), Set.of())));
         return retagged(
                 RecordOutlines.byRecord(originals, copyOf).stream()
                         .flatMap(Optional::stream)
                         .toList(),
                 after);
+    }
+
+    /** See {@link BranchLists#countersIn}. Under tags that mean nothing. */
+    public static List<Block> countersIn(List<Block> copies, Environment env) {
+        if (env.store().updatedFields().isEmpty()) {
+            return List.of();
+        }
+        List<Write> counters = BranchLists.countersIn(
+                copies.stream().flatMap(block -> block.writes().stream()).toList());
+        return counters.isEmpty()
+                ? List.of()
+                : Blocks.encode(retagged(counters, counters.getFirst().tag()), env.lineage());
     }
 
     /** Reads the next few originals, unless the last have yet to be logged. False if there are no more that the log can give. */
@@ -111,8 +135,12 @@ public final class ForkCopies {
             return List.of();
         }
         var after = new Tag(clock, env.causalContext(env.newest()).tickOf(clock));
-        List<Write> copies =
-                clock == ownClock ? copiesOf(originals, agreedTick, after, view) : retagged(originals, after);
+        List<Write> untagged =
+                new ArrayList<>(clock == ownClock ? copiesOf(originals, agreedTick, after, view) : originals);
+        if (clock == ownClock) {
+            untagged.addAll(BranchLists.of(originals, isExact));
+        }
+        List<Write> copies = retagged(untagged, after);
         leavesTrace |= copies.stream().anyMatch(ForkCopies::leavesClaimOfOriginal);
         return copies;
     }

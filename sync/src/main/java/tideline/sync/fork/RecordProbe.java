@@ -13,6 +13,7 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.merge.RecordState;
 import tideline.record.origin.RebuiltWrites;
+import tideline.record.update.BranchLists;
 import tideline.store.api.View;
 import tideline.sync.host.Environment;
 import tideline.sync.wire.Message.CompareWrites;
@@ -123,7 +124,11 @@ public final class RecordProbe {
         if (reclaimed.covers(write.tag())) {
             return Finding.UNKNOWN;
         }
-        return versionsOf(state.merge(RecordState.of(write))).equals(before) ? Finding.REPLACED : Finding.LACKED;
+        if (!versionsOf(state.merge(RecordState.of(write))).equals(before)) {
+            return Finding.LACKED;
+        }
+        // A later total of the other branch overwrites this one too, and yet lacks its increment.
+        return BranchLists.hasIncrement(write) ? Finding.UNKNOWN : Finding.REPLACED;
     }
 
     private static List<Version> versionsOf(RecordState state) {

@@ -16,6 +16,7 @@ import tideline.record.block.Blocks;
 import tideline.record.entry.RecordVersion;
 import tideline.record.merge.RecordState;
 import tideline.record.origin.WriteRemains;
+import tideline.record.update.BranchLists;
 import tideline.store.api.View;
 import tideline.sync.host.Environment;
 
@@ -116,6 +117,9 @@ public record ShadowedWrites(long clock, List<Block> copies) {
             if (WriteRemains.of(write, left).copy(tag, agreedTick) instanceof Write copy) {
                 copies.add(copy);
             }
+        }
+        for (Write list : BranchLists.of(lacked, false)) {
+            copies.add(list.withTag(new Tag(~lacked.getFirst().tag().clock(), copies.size() + 2L)));
         }
         return copies;
     }

@@ -16,6 +16,7 @@ import tideline.sync.custody.Confirmations;
 import tideline.sync.custody.Copies;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.custody.UnverifiedClaims;
+import tideline.sync.fork.ForkCopies;
 import tideline.sync.fork.Forks;
 import tideline.sync.fork.ParallelDeliveries;
 import tideline.sync.fork.RecordProbe;
@@ -369,7 +370,7 @@ public final class ForkCheck implements LinkFeature {
             carryOn();
         } else if (asked.isProbe()) {
             TickSpan forked = withUntold(differing);
-            report(forked, isNewStoreEnough(forked) ? List.of() : copies, true);
+            report(forked, isNewStoreEnough(forked) ? ForkCopies.countersIn(copies, env) : copies, true);
         } else {
             report(withUntold(differing), copies, !withUntold(differing).equals(differing));
         }

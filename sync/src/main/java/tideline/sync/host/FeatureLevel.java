@@ -21,8 +21,11 @@ public final class FeatureLevel {
     /** Writes may name their users, and depots may write to {@link tideline.record.Key#USERS}. */
     public static final int USERS = 3;
 
+    /** Writes may have the parts of counters and sets. */
+    public static final int COUNTERS = 4;
+
     /** The highest that this release supports. */
-    public static final int HIGHEST = USERS;
+    public static final int HIGHEST = COUNTERS;
 
     public static final String KEY = "feature-level";
 

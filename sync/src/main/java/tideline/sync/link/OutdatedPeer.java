@@ -33,8 +33,9 @@ final class OutdatedPeer {
     /** Null if the peer can be served. */
     static @Nullable OutdatedPeer of(Link link, ClockMap newest, Environment env) {
         int least = env.settings().minPeerVersion();
-        if (link.version() < ProtocolVersions.NEWEST && env.store().hasUsers()) {
-            // It would refuse every block and snapshot that has a user, and ask again at once.
+        if (link.version() < ProtocolVersions.NEWEST
+                && (env.store().hasUsers() || !env.store().updatedFields().isEmpty())) {
+            // It would refuse every block and snapshot that has a user, a counter or a set, and ask again at once.
             least = ProtocolVersions.NEWEST;
         }
         if (link.version() >= least) {

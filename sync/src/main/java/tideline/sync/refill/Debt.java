@@ -10,12 +10,9 @@ import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.log.outbox.Parcel;
 import tideline.record.Key;
-import tideline.record.Merge;
-import tideline.record.origin.BlindEdit;
 import tideline.record.origin.BlindRemovals;
 import tideline.record.origin.CopiedRun;
 import tideline.record.origin.FormerWrites;
-import tideline.record.origin.OwedRemovals;
 import tideline.record.origin.TwinRemovals;
 import tideline.store.api.View;
 import tideline.sync.commit.Removals;
@@ -86,12 +83,7 @@ sealed interface Debt {
                     && env.causalContext(parcel.needs()).covers(env.store().reclaimed());
             parcel.blocks().stream()
                     .flatMap(block -> block.writes().stream())
-                    .filter(write -> write.merge() == Merge.KEEP)
-                    .forEach(write -> {
-                        var owed = new OwedRemovals();
-                        owed.add(BlindEdit.of(write), write.stamp());
-                        removals.add(write.key(), owed, former, choosesShown);
-                    });
+                    .forEach(write -> removals.addLate(write, former, choosesShown));
         }
     }
 

@@ -13,6 +13,7 @@ import tideline.record.Op;
 import tideline.record.Precondition;
 import tideline.record.range.RangeSet;
 import tideline.record.range.Scope;
+import tideline.record.update.PartName;
 import tideline.server.api.auth.Authorisation;
 import tideline.server.api.json.ScopeHeader;
 import tideline.server.http.Problem;
@@ -99,6 +100,9 @@ public final class ScopeCheck {
         }
         if (!edit.resolves().isEmpty()) {
             return "It cannot resolve that record's conflicts. Send this to a depot.";
+        }
+        if (PartName.isAmong(edit.fields()) && edit.salvaged() == null) {
+            return "It cannot change that record's counters and sets. Send this to a depot.";
         }
         boolean removes = edit.op() == Op.DELETE || edit.fields().stream().anyMatch(field -> field.json() == null);
         // A salvaged line lists what it removes.

@@ -96,7 +96,7 @@ public final class InputChecks {
             case "put" -> Op.PUT;
             case "patch" -> Op.PATCH;
             case "delete" -> Op.DELETE;
-            default -> throw badRequest("The op must be put, patch or delete, not " + quote(text) + ".");
+            default -> throw badRequest("The op must be put, patch, update or delete, not " + quote(text) + ".");
         };
     }
 

@@ -72,12 +72,16 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
     /** In the form of a batch's line, with the tag, the time and the user added. */
     public void writeChange(Write write) throws IOException {
         json.writeStartObject();
-        json.writeStringField("op", write.op().name().toLowerCase(Locale.ROOT));
+        var update = new UpdateWriter(json, write);
+        json.writeStringField(
+                "op", update.hasOperators() ? "update" : write.op().name().toLowerCase(Locale.ROOT));
         json.writeStringField("collection", write.key().collection());
         json.writeStringField("id", write.key().id());
-        if (write.op() != Op.DELETE) {
-            writeBody(write.fields());
-            writeNulls(json, write.op(), write.fields());
+        if (update.hasOperators()) {
+            update.writeBody();
+        } else if (write.op() != Op.DELETE) {
+            writeBody(update.plainFields());
+            writeNulls(json, write.op(), update.plainFields());
         }
         json.writeStringField("merge", write.merge().name().toLowerCase(Locale.ROOT));
         json.writeStringField("tag", lineage.format(write.tag()));

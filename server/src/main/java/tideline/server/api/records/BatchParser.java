@@ -43,10 +43,11 @@ final class BatchParser {
 
     private static List<Edit> parseArray(JsonInput json, Merge merge) {
         List<Edit> edits = new ArrayList<>();
+        var updates = new UpdateParser();
         for (boolean more = !json.take(']'); more; more = json.hasAnother(']')) {
             requireRoom(edits);
             try {
-                edits.add(new Line(merge).read(json));
+                edits.add(new Line(merge, updates).read(json));
             } catch (Problem e) {
                 throw blame("element", edits.size() + 1, e);
             }
@@ -59,6 +60,7 @@ final class BatchParser {
 
     private static List<Edit> parseLines(byte[] body, JsonInput json, Merge merge) {
         List<Edit> edits = new ArrayList<>();
+        var updates = new UpdateParser();
         int start = 0;
         for (int number = 1; start < body.length; number++) {
             int end = endOfLine(body, start);
@@ -66,7 +68,7 @@ final class BatchParser {
             if (!json.atEnd()) {
                 requireRoom(edits);
                 try {
-                    edits.add(BodyParser.onlyObject(json, new Line(merge)::read));
+                    edits.add(BodyParser.onlyObject(json, new Line(merge, updates)::read));
                 } catch (Problem e) {
                     throw blame("line", number, e);
                 }
@@ -114,6 +116,7 @@ final class BatchParser {
                 "written_by");
         private static final List<String> NOT_STRINGS = List.of("body", "nulls", "resolves", "salvaged");
 
+        private final UpdateParser updates;
         private @Nullable Op op;
         private @Nullable String collection;
         private @Nullable String id;
@@ -126,8 +129,10 @@ final class BatchParser {
         private @Nullable Salvaged salvaged;
         private @Nullable String author;
         private boolean saysSalvaged;
+        private boolean isUpdate;
 
-        Line(Merge merge) {
+        Line(Merge merge, UpdateParser updates) {
+            this.updates = updates;
             this.merge = merge;
         }
 
@@ -173,7 +178,10 @@ final class BatchParser {
 
         private void readOp(String word) {
             saysSalvaged = word.startsWith(Salvaged.OP_PREFIX);
-            op = InputChecks.op(saysSalvaged ? word.substring(Salvaged.OP_PREFIX.length()) : word);
+            isUpdate = word.equals("update");
+            op = isUpdate
+                    ? Op.PATCH
+                    : InputChecks.op(saysSalvaged ? word.substring(Salvaged.OP_PREFIX.length()) : word);
         }
 
         private static Set<String> names(JsonInput json) {
@@ -213,11 +221,17 @@ final class BatchParser {
                 throw badRequest("Leave out 'written_by'. A write is stamped with the user of its token.");
             }
             if (op != Op.DELETE && body == null) {
-                throw badRequest("Give a put or a patch a 'body'.");
+                throw badRequest("Give a put, a patch or an update a 'body'.");
             }
             List<Field> fields = Objects.requireNonNullElse(body, List.of());
             if (op == Op.DELETE && !fields.isEmpty()) {
                 throw badRequest("A delete has no 'body'. To remove some fields, patch them to null.");
+            }
+            if (isUpdate && !nulls.isEmpty()) {
+                throw badRequest("Leave out 'nulls'. A null in an update's $set is always a value.");
+            }
+            if (salvaged == null && !isUpdate) {
+                BodyParser.requirePlain(op, fields);
             }
             var given = new Key(collection, id);
             Key key = salvaged != null && Principal.isKey(given) ? given : InputChecks.key(collection, id);
@@ -225,7 +239,7 @@ final class BatchParser {
                     op,
                     merge,
                     salvaged == null ? InputChecks.writable(key) : key,
-                    BodyParser.forOp(op, fields, nulls),
+                    isUpdate ? updates.fields(fields, merge) : BodyParser.forOp(op, fields, nulls),
                     resolves,
                     InputChecks.precondition(ifMatch, ifNoneMatch),
                     salvaged);

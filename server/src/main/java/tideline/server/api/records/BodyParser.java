@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import tideline.record.Field;
 import tideline.record.Op;
+import tideline.record.update.PartName;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonInput;
 import tideline.server.http.Problem;
@@ -43,6 +44,7 @@ final class BodyParser {
         List<Field> fields = new ArrayList<>();
         Set<String> names = new HashSet<>();
         for (boolean more = !json.take('}'); more; more = json.hasAnother('}')) {
+            int memberStart = json.position();
             String name = json.word();
             InputChecks.requireUnicode(name);
             if (!names.add(name)) {
@@ -50,10 +52,25 @@ final class BodyParser {
             }
             json.require(':');
             fields.add(new Field(name, json.value()));
+            // Only a salvaged line may have parts, and they may take more than the request that made them.
+            start += PartName.parse(name) == null ? 0 : json.position() - memberStart + 1;
             requireWithinLimit(json.position() - start);
         }
         requireWithinLimit(json.position() - start);
         return fields;
+    }
+
+    /** For the body of a client's put or patch. A salvaged line may have whatever its original had. */
+    static void requirePlain(Op op, List<Field> fields) {
+        for (Field field : fields) {
+            if (PartName.isReserved(field.name())) {
+                throw badRequest("Rename the field " + quote(field.name())
+                        + ". Names with two zero characters in a row are reserved.");
+            }
+        }
+        if (op == Op.PATCH) {
+            UpdateParser.refuseOperatorsIn(fields);
+        }
     }
 
     /** In a patch {@code null} removes a field, and in a put it is a value. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tideline.base.budget.LimitExceededException;
 import tideline.clock.CausalContext;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
@@ -17,6 +18,7 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Precondition;
 import tideline.record.origin.TooMuchToReplaceException;
+import tideline.record.update.WrongTypeException;
 import tideline.server.api.admin.Metrics;
 import tideline.server.api.auth.Tokens.Access;
 import tideline.server.api.call.BlockingReplica;
@@ -67,10 +69,20 @@ public final class RecordWrites {
         List<Tag> resolves = call.resolves();
         Precondition precondition = call.precondition();
         List<Field> fields = op == Op.DELETE ? List.of() : BodyParser.forOp(op, fields(call));
+        BodyParser.requirePlain(op, fields);
         if (op == Op.PATCH) {
             refuseNestedMergePatch(fields, call);
         }
         return one(new Edit(op, merge, key, fields, resolves, precondition), call);
+    }
+
+    public Response update(Call call) throws IOException {
+        Key key = call.writableKey();
+        Merge merge = InputChecks.merge(call.parameter("merge"));
+        List<Tag> resolves = call.resolves();
+        Precondition precondition = call.precondition();
+        List<Field> fields = new UpdateParser().fields(fields(call), merge);
+        return one(new Edit(Op.PATCH, merge, key, fields, resolves, precondition), call);
     }
 
     public Response one(Edit edit, Call call) throws IOException {
@@ -207,6 +219,16 @@ public final class RecordWrites {
                         413,
                         "Nothing was saved, because this replaces many millions of values, and must list"
                                 + " them. Send fewer records or fields at a time, or use merge=latest.");
+            case WriteOutcome.Failed(WrongTypeException wrong) ->
+                throw new Problem(
+                        409,
+                        "Nothing was saved, because the field %s of %s is not %s. Set it to one first."
+                                .formatted(
+                                        Problem.quote(wrong.field()),
+                                        Problem.quote(wrong.key().collection() + "/"
+                                                + wrong.key().id()),
+                                        wrong.getMessage()));
+            case WriteOutcome.Failed(LimitExceededException tooLarge) -> throw tooLarge;
             case WriteOutcome.Failed(BlindConditionException _) ->
                 throw Problem.unavailable(
                         "Nothing was saved, because this replica is being refilled after damage, and cannot check a condition until that is over. Try again, or try another replica.");
@@ -229,7 +251,7 @@ public final class RecordWrites {
             case WriteOutcome.Failed(StoreDamagedException _) ->
                 throw Problem.unavailable("Nothing was saved, because this needs a part of the store that is damaged."
                         + " Try again, or try another replica. A write with merge=latest and no condition reads nothing,"
-                        + " unless some wall clock has been far ahead.");
+                        + " unless its collection has counters or sets, or some wall clock has been far ahead.");
             case WriteOutcome.Failed(UncheckedIOException failure)
             when isSalvaged(edits) ->
                 throw Problem.unavailable("Nothing was saved, because the disk has failed: " + failure.getMessage());

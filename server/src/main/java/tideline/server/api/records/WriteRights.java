@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import tideline.record.Edit;
 import tideline.record.Key;
+import tideline.record.update.PartName;
 import tideline.server.api.auth.Caller;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
@@ -16,10 +17,12 @@ import tideline.sync.model.Role;
 public final class WriteRights {
     private final Role role;
     private final FeatureGate usersLevel;
+    private final FeatureGate countersLevel;
 
     public WriteRights(BlockingReplica replica, Role role) {
         this.role = role;
         this.usersLevel = new FeatureGate(replica, FeatureLevel.USERS, "Users");
+        this.countersLevel = new FeatureGate(replica, FeatureLevel.COUNTERS, "Counters and sets");
     }
 
     public void requireUsersChangeable() throws IOException {
@@ -38,6 +41,9 @@ public final class WriteRights {
                 requireUsersChangeable();
             } else if (edit.salvaged() != null && edit.author() != null) {
                 usersLevel.require();
+            }
+            if (PartName.isAmong(edit.fields())) {
+                countersLevel.require();
             }
         }
     }

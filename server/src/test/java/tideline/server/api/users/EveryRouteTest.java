@@ -290,6 +290,7 @@ class EveryRouteTest {
         }
         return switch (operation.id()) {
             case "putRecord", "patchRecord" -> List.of("{'severity':1}");
+            case "updateRecord" -> List.of("{'$inc':{'bolts':1}}");
             case "putIndex" -> List.of("{'fields':['note']}");
             case "putRole" -> List.of("{'write':['*']}");
             case "issueToken" -> List.of("{}");

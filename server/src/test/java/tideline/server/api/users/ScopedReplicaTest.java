@@ -165,6 +165,15 @@ class ScopedReplicaTest {
     }
 
     @Test
+    void countersAndSetsCanBeChangedOnlyInsideTheScope() throws Exception {
+        for (String update : List.of("{'$inc':{'n':1}}", "{'$addToSet':{'s':1}}", "{'$pull':{'s':1}}")) {
+            assertTrue(train.call("POST", OUTSIDE, update).expect(421).text().contains("counters and sets"));
+            depot.await(train.call("POST", INSIDE, update).tag());
+        }
+        assertEquals(1, depot.get(INSIDE).json().at("/body/n").asInt());
+    }
+
+    @Test
     void aUserGets403Before421AndIsToldOnlyOfTheirOwnPartOfTheScope() throws Exception {
         TokenHolder ann =
                 depot.makeUser("ann", "{'write':['defects/D030..D049']}").at(train.replica());

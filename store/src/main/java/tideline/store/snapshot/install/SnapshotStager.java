@@ -58,6 +58,11 @@ public final class SnapshotStager implements SnapshotInstaller {
             check.note(clock, tick);
             next.note(clock, tick);
         }
+
+        @Override
+        public void noteName(String collection, String name) {
+            next.noteName(collection, name);
+        }
     }
 
     private final Lineage lineage;
