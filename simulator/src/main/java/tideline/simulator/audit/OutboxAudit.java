@@ -23,6 +23,7 @@ public final class OutboxAudit {
     private final MilestoneCounts milestones;
     private final String name;
     private final Role role;
+    private final boolean isScoped;
     private final Outbox outbox;
     private final Log log;
 
@@ -43,7 +44,14 @@ public final class OutboxAudit {
     private @Nullable ClockMap checkedNewest;
     private ClockMap checkedShown = ClockMap.EMPTY;
 
-    public OutboxAudit(Ledger ledger, MilestoneCounts milestones, ReplicaSettings settings, Outbox outbox, Log log) {
+    public OutboxAudit(
+            Ledger ledger,
+            MilestoneCounts milestones,
+            ReplicaSettings settings,
+            boolean isScoped,
+            Outbox outbox,
+            Log log) {
+        this.isScoped = isScoped;
         this.milestones = milestones;
         this.role = settings.role();
         this.ledger = ledger;
@@ -159,7 +167,8 @@ public final class OutboxAudit {
                     writes.numbers().forEach(number -> ledger.notePast(number, needs));
                 }
                 inParcels = inParcels.plus(writes);
-                ledger.reachedDisk(writes, name, role);
+                // A scoped train lets a settled write go without asking again, so its parcel brings none back for good.
+                ledger.reachedDisk(isScoped ? ledger.needingParcels(writes) : writes, name, role);
                 parcels.put(entry.position(), writes);
             }
             readThrough = read.next();

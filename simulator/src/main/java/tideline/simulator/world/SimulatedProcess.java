@@ -77,7 +77,8 @@ public final class SimulatedProcess {
                 new StorageAudit(fleet.ledger(), machine.settings(), log, store, atStart.held(), fleet.retired());
         // The replica may move a last commit into the store, and die again before it has opened.
         storageAudit.readNewWrites(log.extent());
-        outboxAudit = new OutboxAudit(fleet.ledger(), fleet.milestones(), machine.settings(), outbox, log);
+        outboxAudit = new OutboxAudit(
+                fleet.ledger(), fleet.milestones(), machine.settings(), machine.isScoped(), outbox, log);
         Host host = new Host(
                 loop,
                 machine,

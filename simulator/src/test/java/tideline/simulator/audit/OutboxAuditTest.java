@@ -144,6 +144,7 @@ class OutboxAuditTest {
                 ledger,
                 new MilestoneCounts(),
                 train.settings(),
+                false,
                 outbox,
                 Log.open(new MemoryDisk(), lineage, train.limits()));
     }

@@ -3,7 +3,6 @@ package tideline.sync.parcel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
-import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
 import tideline.log.outbox.Parcel;
@@ -148,18 +147,13 @@ public final class Admission {
         });
     }
 
-    /**
-     * A scoped train admits only its own parcels, and gets the rest from its depot. Nor can it tell what a blind write replaces
-     * outside its scope, which may have been wider when that write was made. From any thread.
-     */
+    /** A scoped train cannot tell what a blind write replaces outside its scope, so it leaves that to a depot. From any thread. */
     private boolean mayAdmit(Parcel parcel) {
-        return !env.isScoped()
-                || (parcel.lastTags().heads().stream().allMatch(last -> Clock.isBound(last.clock(), env.name()))
-                        && (!parcel.isBlind()
-                                || parcel.blocks().stream()
-                                        .flatMap(block -> block.writes().stream())
-                                        .allMatch(write -> write.merge() == Merge.LATEST
-                                                || env.store().scope().contains(write.key()))));
+        return !(env.isScoped() && parcel.isBlind())
+                || parcel.blocks().stream()
+                        .flatMap(block -> block.writes().stream())
+                        .allMatch(write -> write.merge() == Merge.LATEST
+                                || env.store().scope().contains(write.key()));
     }
 
     private void log(List<Admissible> admissible, List<Admissible> blind, boolean hasMore) {

@@ -148,6 +148,25 @@ class ScopedUploadTest extends Script {
         assertTrue(wasReported(ReplicaEvent.ForkFound.class));
     }
 
+    /** Were it to admit only its own, a parcel that it had freed and that the depots had reissued would stay parked for ever. */
+    @RepeatedTest(SEEDS)
+    void itAdmitsAnotherWritersParcelWhoseNeedsItHasSeen() {
+        List<Machine> depots = addDepots(2);
+        Machine train = fleet.addScopedTrain("train", SCOPE, "depot-1");
+        fleet.addTrain("witness", "depot-1");
+        fleet.converge();
+        fleet.network().isolate(depots.getLast());
+        Runnable exit = fleet.network().isolate(train);
+        save(depots.getFirst(), 10);
+        fleet.runUntil(() -> depots.getFirst().status().log().writes() == 0);
+
+        exit.run();
+        runUntilCaughtUp(train);
+
+        assertEquals(0, snapshotsInstalled());
+        finish();
+    }
+
     /** The train sees writes that settle at the first two depots, and then moves to the others, which lack them. */
     private Machine crossAPartition(List<Machine> depots) {
         Machine train = fleet.addScopedTrain("train", SCOPE, "depot-1", "depot-3");
