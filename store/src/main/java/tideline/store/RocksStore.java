@@ -161,6 +161,11 @@ public final class RocksStore implements Store {
     }
 
     @Override
+    public View flushedView() {
+        return new StoreView(memtables.retain().onDisk(), new HotRecordCache(0));
+    }
+
+    @Override
     public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, WallTime now) {
         makeRoomForLocalWrites();
         try (StoreView view = openView()) {
@@ -238,10 +243,7 @@ public final class RocksStore implements Store {
     @Override
     public void flush() {
         memtables.flush();
-        overflows.request();
-        if (preparation instanceof PreparationTask started) {
-            started.request();
-        }
+        afterFlush();
     }
 
     @Override
@@ -493,7 +495,15 @@ public final class RocksStore implements Store {
 
     private void flushInBackground() {
         if (!memtables.schedule().isPutOff(memtables.contents())) {
-            flush();
+            memtables.flushInBackground();
+            afterFlush();
+        }
+    }
+
+    private void afterFlush() {
+        overflows.request();
+        if (preparation instanceof PreparationTask started) {
+            started.request();
         }
     }
 }

@@ -47,6 +47,11 @@ public interface Store extends AutoCloseable {
         return view();
     }
 
+    /** As {@link #view}, for a reader that only checks the files. It may leave out all that is not {@link #flushed}. */
+    default View flushedView() {
+        return view();
+    }
+
     /**
      * Makes writes of a writer's edits, with consecutive ticks from {@code first}. Each sees the edits before it, and
      * its stamp outranks all that came before it in its record. Changes nothing that is shown. On the local thread.

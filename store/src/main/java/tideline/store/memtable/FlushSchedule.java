@@ -54,6 +54,10 @@ public final class FlushSchedule {
         return now.spilledBytes() > 0 && now.flushing().isEmpty() && wouldRatherWait() && !isDue(now);
     }
 
+    boolean isUnhurried(StoreState now) {
+        return now.spilledBytes() > 0 && !isTakingBacklog() && !spiller.isFull(now.fresh());
+    }
+
     /** Whether peers' next runs should leave the heap. */
     boolean spills(StoreState now) {
         return now.freshBytes() >= budget.flushBytes() / 4 && wouldRatherWait();

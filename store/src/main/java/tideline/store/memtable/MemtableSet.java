@@ -178,6 +178,11 @@ public final class MemtableSet implements AutoCloseable {
         whileIngesting(this::flushRuns);
     }
 
+    /** For a flush that nobody waits for. One that could be put off takes a single core, which others may soon want. */
+    public void flushInBackground() {
+        whileIngesting(() -> flushRuns(schedule.isUnhurried(contents()) ? 1 : flushThreads()));
+    }
+
     /** As {@link #retain}, for just what a flush has left on disk. An install in between would leave that at no one step. */
     public StoreState flushAndRetainDisk() {
         AtomicReference<StoreState> flushed = new AtomicReference<>();
@@ -333,6 +338,10 @@ public final class MemtableSet implements AutoCloseable {
     }
 
     private void flushRuns() {
+        flushRuns(flushThreads());
+    }
+
+    private void flushRuns(int threads) {
         if (database.prepareForFlush(schedule.isTakingBacklog())) {
             replaceDisk(StoreState::afterRewrite);
         }
@@ -347,7 +356,7 @@ public final class MemtableSet implements AutoCloseable {
             List<KeyRange> ranges = KeyRange.split(
                     runs, filesFor(runs.stream().mapToLong(SortedRun::rowBytes).sum()), host.random());
             Optional<FlushSpool.Flush> copy = Optional.ofNullable(spool).flatMap(FlushSpool::startFlush);
-            workers.forEach(ranges, flushThreads(), range -> {
+            workers.forEach(ranges, threads, range -> {
                 staging.write(out -> new FlushRowWriter(disk, out, host.random()).writeAll(range.of(runs)));
                 copy.ifPresent(spooled -> spooled.add(range.of(runs)));
             });

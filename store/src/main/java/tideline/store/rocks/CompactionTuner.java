@@ -9,13 +9,14 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Sets how much may pile up before RocksDB merges it. A round rewrites all the older rows that the new files lie among,
- * however few those files are, so during a backlog the rounds are made rare. But a round needs room for its output
+ * however few those files are, so during a backlog the rounds are made rare, and on a busy machine rarer than usual. But a round needs room for its output
  * before it frees any, so as the disk fills they come sooner and are smaller. For one thread at a time.
  */
 final class CompactionTuner {
     /** A round starts when the unmerged files reach either figure. */
     record Threshold(int files, long bytes) {
         static final Threshold STEADY = new Threshold(128, 1L << 30);
+        static final Threshold BUSY = new Threshold(256, 2L << 30);
         static final Threshold BACKLOG = new Threshold(1_000, 4L << 30);
 
         /** In powers of two, so that it seldom changes. */

@@ -21,6 +21,7 @@ import tideline.base.disk.FileTrees;
 import tideline.base.disk.SystemError;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.StoreFailedException;
+import tideline.store.rocks.CompactionTuner.Threshold;
 import tideline.store.row.KeyRange;
 import tideline.store.work.StoreHost;
 
@@ -142,7 +143,7 @@ public final class RocksDatabase implements AutoCloseable {
      */
     public boolean prepareForFlush(boolean isBacklog) {
         if (writable instanceof Writable(var _, CompactionTuner tuner)) {
-            tuner.use(isBacklog ? CompactionTuner.Threshold.BACKLOG : CompactionTuner.Threshold.STEADY);
+            tuner.use(isBacklog ? Threshold.BACKLOG : host.isBusy() ? Threshold.BUSY : Threshold.STEADY);
             tuner.awaitRoom();
             return false;
         }

@@ -3,6 +3,7 @@ package tideline.sync.scrub;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Key;
 import tideline.store.api.RecordCursor;
+import tideline.store.api.Store;
 import tideline.store.api.View;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
@@ -34,7 +35,7 @@ final class StoreScrub {
             int maxBytes = env.tuning().readBytes();
             throttle.step(
                     Lane.BULK,
-                    () -> store.read(view -> readStep(view, from, maxBytes)),
+                    () -> store.read(Store::flushedView, view -> readStep(view, from, maxBytes)),
                     step -> step.map(this::onRead).orElse(throttle.pauseBytes()));
         }
     }
