@@ -31,6 +31,11 @@ public final class TombstoneWatch implements TombstoneListener {
         }
     }
 
+    /** The one that writes here, or 0 before its first write. */
+    public long clock() {
+        return clock;
+    }
+
     @Override
     public void note(long itsClock, long tick) {
         if (itsClock == clock) {

@@ -43,7 +43,8 @@ public final class ParallelBlockSorter {
             }
         }
         workers.forEach(large, block -> {
-            if (hasRoom()) {
+            // One that brings this replica's own writes back is logged without them, and so applied as another block.
+            if (block.ranges().indexOf(watch.clock()) < 0 && hasRoom()) {
                 // Folding decodes the block, and that verifies it.
                 put(block, WriteSorter.packed(List.of(block), watch));
             } else {
