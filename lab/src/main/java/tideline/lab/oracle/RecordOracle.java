@@ -82,10 +82,10 @@ public final class RecordOracle {
         }
     }
 
-    /** Checks that the end of the prepared history is readable. Writes may be going on. */
+    /** Checks that the end of the prepared history is readable, if it is in the replica's scope. Writes may be going on. */
     public void checkEndOfHistory(Api replica) throws IOException, InterruptedException {
         Key key = lastPrepared;
-        if (key != null) {
+        if (key != null && replica.heldScope().contains(key)) {
             recordOf(key).checkUnlessRewritten(read(replica, key));
         }
     }

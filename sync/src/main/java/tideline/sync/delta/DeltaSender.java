@@ -115,6 +115,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     /** The next message, while a tail's peer has yet to keep its parcels, or the broadcast has yet to reach its end. */
     private BlockPacker.@Nullable Batch heldBack;
 
+    /** The next message, while the link has no room for it. */
+    private SliceSource.@Nullable Outcome madeAhead;
+
     public DeltaSender(
             Environment env,
             Outlet outlet,
@@ -189,7 +192,14 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     @Override
     public void pump() {
-        if (phase != Phase.READY || !hasRoom() || custody.isStreamPaused()) {
+        // Slices take a while to make, so the next are made while the link is still carrying the last.
+        boolean makesAhead = slices != null && madeAhead == null && heldBack == null && window.hasRoom();
+        if (phase != Phase.READY || !(hasRoom() || makesAhead) || custody.isStreamPaused()) {
+            return;
+        }
+        if (madeAhead instanceof SliceSource.Outcome outcome) {
+            madeAhead = null;
+            on(outcome);
             return;
         }
         if (heldBack instanceof BlockPacker.Batch batch) {
@@ -388,25 +398,30 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         source.read(new SliceSource.Wanted(position, end, held, mostMessageBytes(), backlog, log), outcome -> {
             if (endReading()) {
                 peerWrites.takeBack();
-                switch (outcome) {
-                    case SliceSource.Sliced sliced -> onSliced(sliced, end, backlog);
-                    case SliceSource.Unsliceable() -> read(end, backlog);
-                    case SliceSource.Unreadable(var failure) -> onRead(BlockPacker.Batch.of(failure), end);
-                }
+                madeAhead = outcome;
+                pump();
             }
             noteRead();
         });
     }
 
-    private void onSliced(SliceSource.Sliced sliced, long end, boolean backlog) {
+    private void on(SliceSource.Outcome outcome) {
+        switch (outcome) {
+            case SliceSource.Sliced sliced -> onSliced(sliced);
+            case SliceSource.Unsliceable(var wanted) -> read(wanted.end(), wanted.isBacklog());
+            case SliceSource.Unreadable(var wanted, var failure) -> onRead(BlockPacker.Batch.of(failure), wanted.end());
+        }
+    }
+
+    private void onSliced(SliceSource.Sliced sliced) {
         position = sliced.through();
         awaitsSettling = sliced.isHeldUp();
-        isSkipping = sliced.slices().isEmpty() && position < end;
+        isSkipping = sliced.slices().isEmpty() && !sliced.isLast();
         if (!sliced.slices().isEmpty()) {
             partlySentThrough = Math.max(partlySentThrough, sliced.reach());
             send(sliced.slices(), confirmations.ownPartOf(sliced.slices()), Unsettled.NONE);
         }
-        if (!sliced.slices().isEmpty() && !backlog && (awaitsSettling || position >= end)) {
+        if (!sliced.slices().isEmpty() && sliced.isLast() && !sliced.wanted().isBacklog()) {
             rest(SliceSource.LIVE_INTERVAL_MILLIS);
         } else if (awaitsSettling) {
             reportProgress();

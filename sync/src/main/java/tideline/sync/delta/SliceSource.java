@@ -34,13 +34,18 @@ public interface SliceSource {
      * @param reach they cover nothing from this position on
      * @param isHeldUp whether they end before an unsettled write
      */
-    record Sliced(List<Block> slices, long through, long reach, boolean isHeldUp) implements Outcome {}
+    record Sliced(Wanted wanted, List<Block> slices, long through, long reach, boolean isHeldUp) implements Outcome {
+        /** Whether no more of what was wanted can go for now. */
+        boolean isLast() {
+            return isHeldUp || through >= wanted.end();
+        }
+    }
 
     /** The next write that the peer lacks is unsettled, and nothing is going to settle it. It must go as to a full train. */
-    record Unsliceable() implements Outcome {}
+    record Unsliceable(Wanted wanted) implements Outcome {}
 
     /** The log has given no blocks. */
-    record Unreadable(LogRead failure) implements Outcome {}
+    record Unreadable(Wanted wanted, LogRead failure) implements Outcome {}
 
     /** One at a time. The outcome is given on the loop, and never within this call. */
     void read(Wanted wanted, Consumer<Outcome> then);

@@ -157,11 +157,11 @@ final class Slicer implements SliceSource {
 
         private Outcome withoutSlices(Round round) {
             if (round.failure() instanceof LogRead failure) {
-                return new Unreadable(failure);
+                return new Unreadable(wanted, failure);
             }
             return round.unsettled() instanceof LackedWrites next && settling.isInVain(next)
-                    ? new Unsliceable()
-                    : new Sliced(List.of(), through, reach, round.unsettled() != null);
+                    ? new Unsliceable(wanted)
+                    : new Sliced(wanted, List.of(), through, reach, round.unsettled() != null);
         }
 
         private void pack(boolean isHeldUp) {
@@ -169,7 +169,7 @@ final class Slicer implements SliceSource {
             workers.run(
                     wanted.from(),
                     () -> Piece.pack(pieces),
-                    slices -> then.accept(new Sliced(slices, through, reach, isHeldUp)));
+                    slices -> then.accept(new Sliced(wanted, slices, through, reach, isHeldUp)));
         }
     }
 }

@@ -13,11 +13,13 @@ import tideline.lab.bench.harness.CatchUpRun;
 import tideline.lab.bench.harness.DepotHistory;
 import tideline.lab.bench.harness.LinkOptions;
 import tideline.lab.bench.harness.Testbed;
+import tideline.lab.bench.harness.TestbedOptions;
 import tideline.lab.bench.harness.Train;
 import tideline.lab.fleet.ProcessMeter;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.BenchReport;
 import tideline.lab.measure.WrongResult;
+import tideline.lab.workload.RecordShape;
 
 @Command(name = "catch-up", description = "Times trains that return to a backlog of 2,400 writers' writes.")
 public final class CatchUpBench extends Benchmark {
@@ -48,14 +50,26 @@ public final class CatchUpBench extends Benchmark {
     @Option(names = "--aftermath", description = "Waits for the compaction that the train put off, and counts its CPU.")
     private boolean aftermath;
 
+    @Option(
+            names = "--scoped",
+            description = "Each train holds only the alerts and its own 20 lines of the 400. Implies --shape LINES.")
+    private boolean scoped;
+
     @Mixin
     private final LinkOptions link = new LinkOptions();
+
+    @Override
+    protected void adjust(TestbedOptions testbed) {
+        if (scoped) {
+            testbed.shape = RecordShape.LINES;
+        }
+    }
 
     @Override
     protected void measure(Testbed testbed, BenchReport report) throws IOException, InterruptedException {
         report.put("writes", writes).put("trains", trains);
         ReplicaProcess depot = prepare(testbed);
-        CatchUpRun catchUp = new CatchUpRun(testbed, depot, trains, link.shape());
+        CatchUpRun catchUp = new CatchUpRun(testbed, depot, trains, link.shape(), scoped);
         catchUp.writeOffline(writes, report);
         catchUp.run(report, () -> {});
         long shipped = catchUp.total("writes");

@@ -34,10 +34,22 @@ public final class CatchUpRun {
     /** Starts the replicas, with their links cut. */
     public CatchUpRun(Testbed testbed, ReplicaProcess depot, int trainCount, LinkShape link, String... trainFlags)
             throws IOException, InterruptedException {
+        this(testbed, depot, trainCount, link, false, trainFlags);
+    }
+
+    /** @param scoped whether each train holds only its own lines */
+    public CatchUpRun(
+            Testbed testbed, ReplicaProcess depot, int trainCount, LinkShape link, boolean scoped, String... trainFlags)
+            throws IOException, InterruptedException {
         this.testbed = testbed;
         this.depot = depot;
         for (int i = 0; i < trainCount; i++) {
             Train train = testbed.train(depot, trainFlags);
+            if (scoped) {
+                train.narrowTo(testbed.workload()
+                        .scopeOf(BenchClients.firstWriterOf(1 + train.number()))
+                        .ranges());
+            }
             train.link().shape(link);
             trains.add(train);
             crews.add(new BenchClients(testbed, train.api(), 1 + train.number(), 1));
@@ -71,7 +83,11 @@ public final class CatchUpRun {
         System.gc(); // Or the garbage of the preparation would show up in the clients' latencies.
         try (FixedRateCalls fleet = BenchClients.writeAsFleet(
                         testbed, depot, 1_000 + trains.getFirst().number());
-                TrainClients crew = new TrainClients(testbed.workload(), testbed.rate(), crews.getFirst())) {
+                TrainClients crew = new TrainClients(
+                        testbed.workload(),
+                        testbed.rate(),
+                        crews.getFirst(),
+                        trains.getFirst().api().heldScope())) {
             Thread.sleep(WARM_UP);
             fleet.latencies().reset();
             crew.startTiming();

@@ -69,9 +69,7 @@ final class ArrivalWatch {
                     "%s said that it was current without %s",
                     train.replica().spec().name(),
                     heldByDepots);
-            if (away.scope().ranges().isAll()) {
-                oracle.checkEndOfHistory(train.api());
-            }
+            oracle.checkEndOfHistory(train.api());
         }
         return new Arrival(
                 away.trip(),
