@@ -15,6 +15,7 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.large.LargeRecord;
 import tideline.record.merge.RecordState;
+import tideline.record.range.Scope;
 import tideline.store.api.View;
 
 class ForkCopiesTest {
@@ -32,8 +33,11 @@ class ForkCopiesTest {
                         List.of()))
                 .toList();
         List<Object> read = new ArrayList<>();
-        var view =
-                (View) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {View.class}, (_, _, key) -> {
+        var view = (View) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {View.class}, (_, method, key) -> {
+                    if (method.getName().equals("scope")) {
+                        return Scope.ALL;
+                    }
                     read.add(key[0]);
                     return LargeRecord.of(writes.stream()
                             .filter(write -> write.key().equals(key[0]))
