@@ -66,7 +66,7 @@ public record Parcel(
 
     /** With no hashes and no signature. */
     public static Parcel of(ClockMap needs, List<Block> blocks) {
-        return new Parcel(needs, blocks, NO_HASH, NO_HASH, false, UNSIGNED);
+        return new Parcel(needs, Blocks.untrimmed(blocks), NO_HASH, NO_HASH, false, UNSIGNED);
     }
 
     /** One commit of the writer's own, unsigned. */

@@ -28,6 +28,9 @@ import tideline.record.column.BitUnpacker;
  *
  * <p>A <i>sparse</i> block accounts for every tick of its ranges, but has rows only for the writes within a scope. A depot
  * makes it for one train, and it never leaves that train, since nobody else could tell which writes it lacks.
+ *
+ * <p>A <i>trimmed</i> block has an ordinary header, and for its body a whole other block, of which it leaves out the writes that
+ * its header does not name. It never leaves the replica that made it. See {@link Blocks#trim}.
  */
 public final class Block {
     /** No block is longer, and none is larger when decoded. */
@@ -37,6 +40,9 @@ public final class Block {
 
     /** Whoever bounds the bytes of the blocks that it holds thereby bounds their spare batches too. */
     private static final int MAX_SPARE_GROWTH = 24;
+
+    /** In the place of a version, before the header of a trimmed block. */
+    private static final int TRIMMED = 10;
 
     private static final int LEAST_BYTES_A_CLOCK = 5;
     private static final int MOST_PARENTS = 100_000;
@@ -71,15 +77,16 @@ public final class Block {
         MalformedException.unless(end > 0 && bytes.length <= MAX_BYTES, "block is too short or too long");
         int expected = new ByteReader(bytes, end, Integer.BYTES).fixedInt();
         MalformedException.unless(Checksums.of(bytes, 0, end) == expected, "block fails its checksum");
-        try (BitUnpacker unpacker = new BitUnpacker(bytes, 0, end)) {
+        try (BitUnpacker unpacker = new BitUnpacker(bytes, bytes[0] == TRIMMED ? 1 : 0, end)) {
             return new Block(bytes, BlockHeader.readFrom(unpacker), unpacker.in.position());
         }
     }
 
-    /** As {@link #parse}, for one of many that a peer has sent at once. It must not be sparse. */
+    /** As {@link #parse}, for one of many that a peer has sent at once. It must be neither sparse nor trimmed. */
     public static Block parseFromPeer(byte[] bytes) {
         Block block = parse(bytes);
         MalformedException.unless(!block.isSparse(), "a block lacks some of its writes");
+        MalformedException.unless(!block.isTrimmed(), "a block has writes that it does not name");
         MalformedException.unless(!block.hasTooManyClocks(), "a block has more clocks than its bytes can name");
         return block;
     }
@@ -114,6 +121,26 @@ public final class Block {
             block.lastReplaced = decoded.replacements.lastTags();
             return block;
         }
+    }
+
+    /** A trimmed block around this one, with some of its {@link #decoded} rows. */
+    Block trimmedTo(DecodedBlock kept) {
+        var trimmed = new BlockHeader(
+                (int) kept.rawBytes(), kept.highestStamp(), kept.tags.ranges, kept.lastUserChanges(), false, kept.size());
+        ByteWriter out = new ByteWriter(2 * bodyOffset + bytes.length).oneByte(TRIMMED);
+        try (BitPacker packer = new BitPacker(out)) {
+            trimmed.writeTo(packer);
+        }
+        int wholeOffset = out.size();
+        out.raw(bytes, 0, bytes.length).fixedInt(Checksums.of(out.buffer(), 0, out.size()));
+        var block = new Block(out.toBytes(), trimmed, wholeOffset);
+        block.lastReplaced = kept.replacements.lastTags();
+        block.keepSpare(kept);
+        return block;
+    }
+
+    public boolean isTrimmed() {
+        return bytes[0] == TRIMMED;
     }
 
     /** Not a copy. */
@@ -166,7 +193,10 @@ public final class Block {
      * @throws MalformedException if not
      */
     public void verify() {
-        DecodedBlock decoded = decode();
+        keepSpare(decode());
+    }
+
+    private void keepSpare(DecodedBlock decoded) {
         if (rawBytes() <= (long) MAX_SPARE_GROWTH * bytes.length) {
             spare = new SoftReference<>(decoded);
         }
@@ -252,9 +282,15 @@ public final class Block {
         return bodyOffset;
     }
 
+    private DecodedBlock decodeTrimmed() {
+        Block whole = parse(Arrays.copyOfRange(bytes, bodyOffset, bytes.length - Integer.BYTES));
+        MalformedException.unless(!isSparse() && !whole.isSparse() && !whole.isTrimmed(), "a block is cut twice");
+        return TrimmedRows.of(whole.decode(), ranges());
+    }
+
     private DecodedBlock decode() {
         try (BitUnpacker unpacker = new BitUnpacker(bytes, bodyOffset, bytes.length - Integer.BYTES)) {
-            DecodedBlock decoded = BlockBody.read(header, unpacker);
+            DecodedBlock decoded = isTrimmed() ? decodeTrimmed() : BlockBody.read(header, unpacker);
             MalformedException.unless(decoded.rawBytes() == rawBytes(), "size does not match the header");
             MalformedException.unless(
                     isSparse()

@@ -1,5 +1,6 @@
 package tideline.record.block;
 
+import tideline.clock.TickRanges;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,6 +84,41 @@ public final class Blocks {
     public static List<Block> without(List<Block> blocks, CausalContext held) {
         return aroundSparse(
                 blocks, sparse -> Excerpt.cut(sparse, sparse.ranges().after(held)), dense -> missing(dense, held));
+    }
+
+    /**
+     * As {@link #without}, for a block that is only to be logged. If little of it is held, it is not packed again, but kept
+     * whole inside a {@linkplain Block trimmed} block.
+     */
+    public static List<Block> trim(Block block, CausalContext held) {
+        TickRanges missing = block.ranges().after(held);
+        if (block.isSparse()
+                || block.isTrimmed()
+                || block.bytes().length > MAX_PACKED_BYTES
+                || missing.writeCount() == block.writeCount()
+                || !isMostOf(missing.writeCount(), block.writeCount())) {
+            return without(List.of(block), held);
+        }
+        DecodedBlock kept = TrimmedRows.of(block.decoded(), missing);
+        // Whoever decodes it allows for no more memory than its header names.
+        return isMostOf(kept.rawBytes(), block.rawBytes()) ? List.of(block.trimmedTo(kept)) : without(List.of(block), held);
+    }
+
+    /** The same writes, in blocks that a peer will take. */
+    public static List<Block> untrimmed(List<Block> blocks) {
+        List<Block> packed = new ArrayList<>();
+        for (Block block : blocks) {
+            if (block.isTrimmed()) {
+                pack(block.decoded(), packed);
+            } else {
+                packed.add(block);
+            }
+        }
+        return packed;
+    }
+
+    private static boolean isMostOf(long part, long whole) {
+        return 4 * part >= 3 * whole;
     }
 
     /** Treats each sparse block by itself, and each run of the others together. */

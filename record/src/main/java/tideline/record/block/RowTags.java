@@ -38,7 +38,7 @@ final class RowTags {
     }
 
     /** There must be as many rows as ticks in the spans, so that if no span overflows then each is exactly filled. */
-    private RowTags(TickRanges ranges, int[] spanOfRow) {
+    RowTags(TickRanges ranges, int[] spanOfRow) {
         this.ranges = ranges;
         this.spanOfRow = spanOfRow;
         this.placeInSpan = new int[spanOfRow.length];

@@ -469,7 +469,7 @@ final class LogWriter {
                 throw new MalformedException("it has writes of this replica's running clock that were not made here");
             }
             long held = logged.overlap(ranges);
-            for (Block unheld : held == 0 ? List.of(block) : Blocks.without(List.of(block), logged)) {
+            for (Block unheld : held == 0 ? List.of(block) : unheldOf(block)) {
                 for (Block part : Openings.fit(unheld, env.lineage())) {
                     if (batch.origin().isFromPeer()) {
                         part.requireReachableStamps(() -> env.countWrites(newest.get()));
@@ -488,6 +488,16 @@ final class LogWriter {
             logged.add(ranges);
         }
         return fresh;
+    }
+
+    /**
+     * A depot leaves a train's own few writes in the blocks that it shares among its trains, so a returning train holds a little
+     * of every block since its return. Only a replica that passes its log on gains by packing those again.
+     */
+    private List<Block> unheldOf(Block block) {
+        return env.isDepot() || env.settings().hasNeighbours()
+                ? Blocks.without(List.of(block), logged)
+                : Blocks.trim(block, logged);
     }
 
     private void forgetAllBut(List<Block> appending) {

@@ -79,7 +79,7 @@ public record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, bool
         List<Needed> needed = Needed.among(stored, held);
         List<Block> part = needed.isEmpty() ? List.of() : partOf(needed.getFirst(), held, mostBytes);
         List<Needed> taken = needed.subList(0, part.isEmpty() ? countFitting(needed) : 1);
-        List<Block> blocks = part.isEmpty() ? pack(taken, held) : part;
+        List<Block> blocks = Blocks.untrimmed(part.isEmpty() ? pack(taken, held) : part);
         blocks.forEach(block -> held.add(block.ranges()));
         Set<Block> sent = Collections.newSetFromMap(new IdentityHashMap<>());
         sent.addAll(blocks);
@@ -112,7 +112,7 @@ public record BlockPacker(Lineage lineage, String peer, boolean allowsEcho, bool
         for (int i = 0; i < blocks.size(); i++) {
             bytes += blocks.get(i).block().bytes().length;
             rawBytes += blocks.get(i).block().rawBytes();
-            cutsAny |= blocks.get(i).heldWrites() > 0;
+            cutsAny |= blocks.get(i).heldWrites() > 0 || blocks.get(i).block().isTrimmed();
             if (i > 0 && bytes + (cutsAny ? rawBytes : 0) > MOST_MESSAGE_BYTES) {
                 return i;
             }

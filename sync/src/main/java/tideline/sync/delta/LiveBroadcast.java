@@ -217,7 +217,7 @@ public final class LiveBroadcast {
         if (Blocks.writeCount(logged) != next - from) {
             return new Joined(next, null);
         }
-        List<Block> blocks = List.copyOf(BroadcastBatch.arrange(logged, independent, allowsEcho));
+        List<Block> blocks = List.copyOf(BroadcastBatch.arrange(Blocks.untrimmed(logged), independent, allowsEcho));
         ClockMap newest = next == log.end() ? log.newest() : null;
         return new Joined(
                 next,

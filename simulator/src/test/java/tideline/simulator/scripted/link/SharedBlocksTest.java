@@ -1,5 +1,10 @@
 package tideline.simulator.scripted.link;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import tideline.log.LogRead;
+import tideline.clock.ClockMap;
+import tideline.clock.CausalContext;
+import tideline.log.Log;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -89,6 +94,39 @@ class SharedBlocksTest extends Script {
 
         finish();
         assertEquals(0, depot.status().sent().repackedWrites());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainLogsABlockWithItsOwnWriteAsItCameAndPacksItOnlyToPassItOn() {
+        fleet.tune(new SyncTuning(10, 1 << 20, 1 << 16, 0, 0, 2, 45_000, 0));
+        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 12_000));
+        List<Machine> depots = addDepots(2);
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        fleet.converge();
+        Runnable heal = fleet.network().separate(depots.getFirst(), depots.getLast());
+        // Its own repacking would join the trimmed block to the next.
+        train.slowDown(Lane.UPKEEP, 60_000, 60_001);
+        save(train, 1);
+        fleet.runFor(ofSeconds(2));
+        List<Runnable> exits = leave(new Machine[] {train});
+        IntStream.range(0, 20).forEach(_ -> save(depots.getFirst(), 50));
+        fleet.runFor(ofSeconds(5));
+
+        exits.forEach(Runnable::run);
+        fleet.runUntil(() -> train.held().containsAll(depots.getFirst().held()));
+
+        assertTrue(loggedBy(train).stream().anyMatch(Block::isTrimmed));
+        Runnable relink = fleet.network().separate(train, depots.getFirst());
+        fleet.runUntil(() -> depots.getLast().held().containsAll(train.held()));
+        heal.run();
+        relink.run();
+        finish();
+    }
+
+    private List<Block> loggedBy(Machine machine) {
+        Log log = machine.process().log();
+        var nothing = new CausalContext(machine.process().lineage(), ClockMap.EMPTY);
+        return ((LogRead.Found) log.read(0, log.extent().end(), nothing, 1 << 20)).blocks();
     }
 
     private void keepLogsRaw(int exactStreams) {
