@@ -231,7 +231,10 @@ public final class GroupCommitter {
         }
         committing = true;
         logging = slice;
-        gatherUntilMillis = slice.isEmpty() ? gatherUntilMillis : env.nowMillis() + GATHER_MILLIS;
+        if (!slice.isEmpty()) {
+            long bytes = slice.stream().mapToLong(RemoteBatch::sizeBytes).sum();
+            gatherUntilMillis = env.nowMillis() + env.tuning().restMillisAfter(bytes, GATHER_MILLIS);
+        }
         LogWriter.Moment now = now();
         boolean mayBorrow = group.isEmpty() && isFullBesidePeerDepot();
 

@@ -20,8 +20,8 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 
 /**
- * A depot's live stream to its trains. The log's newest blocks are too small to compress well, so five times a second they
- * are joined, once, and every train is sent the same bytes. The batches are kept until the log has
+ * A depot's live stream to its trains. The log's newest blocks are too small to compress well, so under load they
+ * are joined five times a second, once, and every train is sent the same bytes. The batches are kept until the log has
  * repacked that stretch itself, so they also serve a train that has fallen behind, or is near the end of its backlog.
  */
 public final class LiveBroadcast {
@@ -85,8 +85,6 @@ public final class LiveBroadcast {
             end = to;
             return;
         }
-        restUntilMillis = settlingSinceMillis + INTERVAL_MILLIS;
-        env.loop().schedule(Math.max(0, restUntilMillis - env.nowMillis()), env::changed);
         joining = true;
         List<Tag> independent = followers.stream()
                 .map(follower -> follower.independentFrom(from))
@@ -101,11 +99,19 @@ public final class LiveBroadcast {
             }
             if (end < to) {
                 // A full batch gains nothing by waiting, and resting would cap what every train is sent.
-                restUntilMillis = Long.MIN_VALUE;
                 settling = log;
+            } else {
+                rest(joined.batch() == null ? 0 : joined.batch().sizeBytes());
             }
             env.changed();
         });
+    }
+
+    private void rest(long sentBytes) {
+        restUntilMillis = settlingSinceMillis + env.tuning().restMillisAfter(sentBytes, INTERVAL_MILLIS);
+        if (restUntilMillis > env.nowMillis()) {
+            env.loop().schedule(restUntilMillis - env.nowMillis(), env::changed);
+        }
     }
 
     void follow(Follower follower) {

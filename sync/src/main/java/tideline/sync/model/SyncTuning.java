@@ -86,6 +86,14 @@ public record SyncTuning(
                 gap);
     }
 
+    /**
+     * How long to let live writes gather after so many bytes of them. Gathering saves headers, messages and fsyncs only where
+     * writes are frequent, so the rests die away in a quiet fleet. A thousandth of a read earns the whole rest.
+     */
+    public long restMillisAfter(long bytes, long mostMillis) {
+        return Math.min(mostMillis, mostMillis * bytes * 1_000 / readBytes);
+    }
+
     public SyncTuning withUplink(long bytesPerSecond) {
         return new SyncTuning(
                 liveWrites,
