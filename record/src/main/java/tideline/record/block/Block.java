@@ -126,7 +126,12 @@ public final class Block {
     /** A trimmed block around this one, with some of its {@link #decoded} rows. */
     Block trimmedTo(DecodedBlock kept) {
         var trimmed = new BlockHeader(
-                (int) kept.rawBytes(), kept.highestStamp(), kept.tags.ranges, kept.lastUserChanges(), false, kept.size());
+                (int) kept.rawBytes(),
+                kept.highestStamp(),
+                kept.tags.ranges,
+                kept.lastUserChanges(),
+                false,
+                kept.size());
         ByteWriter out = new ByteWriter(2 * bodyOffset + bytes.length).oneByte(TRIMMED);
         try (BitPacker packer = new BitPacker(out)) {
             trimmed.writeTo(packer);

@@ -1,6 +1,5 @@
 package tideline.record.block;
 
-import tideline.clock.TickRanges;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +15,7 @@ import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
 import tideline.clock.Lineage;
+import tideline.clock.TickRanges;
 import tideline.record.Write;
 
 /** Makes blocks, from writes or from other blocks. The order of the writes is always kept. */
@@ -101,7 +101,9 @@ public final class Blocks {
         }
         DecodedBlock kept = TrimmedRows.of(block.decoded(), missing);
         // Whoever decodes it allows for no more memory than its header names.
-        return isMostOf(kept.rawBytes(), block.rawBytes()) ? List.of(block.trimmedTo(kept)) : without(List.of(block), held);
+        return isMostOf(kept.rawBytes(), block.rawBytes())
+                ? List.of(block.trimmedTo(kept))
+                : without(List.of(block), held);
     }
 
     /** The same writes, in blocks that a peer will take. */

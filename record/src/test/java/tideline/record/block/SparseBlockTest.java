@@ -89,8 +89,8 @@ class SparseBlockTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void abridgedSlicesAreRestoredByteForByte(int seed) {
-        var sender = new SliceCoder();
-        var receiver = new SliceCoder();
+        var sender = new HeaderCoder();
+        var receiver = new HeaderCoder();
         List<Block> log = logOf(seed);
         for (int i = 0; i < log.size(); i++) {
             Block sent = i % 3 == 1
@@ -128,7 +128,7 @@ class SparseBlockTest {
         var lineage = new Lineage();
         long[] clocks = new Random(1).longs(2_000).toArray();
         Arrays.stream(clocks).forEach(clock -> lineage.add(new Clock(clock, "w" + clock, List.of())));
-        var coder = new SliceCoder();
+        var coder = new HeaderCoder();
         List<Integer> sizes = new ArrayList<>();
         for (long tick : List.of(5L, 6L)) {
             List<Write> writes = Arrays.stream(clocks)
@@ -174,7 +174,7 @@ class SparseBlockTest {
     void aDamagedSliceIsRefusedOrHasOnlyRowsWithinItsSpans() {
         var random = new Random(1);
         for (int seed = 0; seed < 40; seed++) {
-            byte[] sent = new SliceCoder()
+            byte[] sent = new HeaderCoder()
                     .abridge(slice(logOf(seed), SCOPES.get(seed % 3)).getFirst());
             for (int attempt = 0; attempt < 100; attempt++) {
                 byte[] damaged = Arrays.copyOf(sent, sent.length - Integer.BYTES);
@@ -191,7 +191,7 @@ class SparseBlockTest {
         Block block;
         List<Write> writes;
         try {
-            block = Block.parse(new SliceCoder().restore(sent));
+            block = Block.parse(new HeaderCoder().restore(sent));
             writes = block.writes();
         } catch (MalformedException refused) {
             return;
@@ -203,6 +203,22 @@ class SparseBlockTest {
                     ranges.firstTick(span) <= write.tag().tick() && write.tag().tick() <= ranges.lastTick(span));
         }
         assertEquals(writes.size(), writes.stream().map(Write::tag).distinct().count());
+    }
+
+    @Test
+    void aDecoderThatIsOutOfStepRefusesABlockUntilItIsToldTheBase() {
+        List<Block> log = logOf(20);
+        var sender = new HeaderCoder();
+        sender.abridge(log.get(0));
+        byte[] stale = HeaderCoder.restartFrom(sender.base());
+        sender.abridge(log.get(1));
+        byte[] base = HeaderCoder.restartFrom(sender.base());
+        byte[] sent = sender.abridge(log.get(2));
+
+        assertThrows(MalformedException.class, () -> new HeaderCoder().restore(List.of(stale, sent)));
+        assertArrayEquals(
+                log.get(2).bytes(),
+                new HeaderCoder().restore(List.of(base, sent)).getFirst());
     }
 
     private static List<Block> logOf(int seed) {

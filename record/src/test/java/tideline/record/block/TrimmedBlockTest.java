@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.CausalContext;
-import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
@@ -69,10 +68,12 @@ class TrimmedBlockTest {
     /** The first of one writer's, wherever they lie, and the first few of all. */
     private static CausalContext heldAmong(List<Write> writes, Random random) {
         long clock = writes.get(random.nextInt(writes.size())).tag().clock();
-        Stream<Write> ofOne = writes.stream().filter(write -> write.tag().clock() == clock).limit(5);
-        return CausalContext.ofTicks(ClockMap.of(Stream.concat(ofOne, writes.stream().limit(random.nextInt(3)))
-                .map(Write::tag)
-                .toList()));
+        Stream<Write> ofOne =
+                writes.stream().filter(write -> write.tag().clock() == clock).limit(5);
+        return CausalContext.ofTicks(
+                ClockMap.of(Stream.concat(ofOne, writes.stream().limit(random.nextInt(3)))
+                        .map(Write::tag)
+                        .toList()));
     }
 
     private static CausalContext holding(long tick) {
@@ -82,7 +83,13 @@ class TrimmedBlockTest {
     private static Block blockWithFirstValue(String json) {
         List<Write> writes = IntStream.range(0, 100)
                 .mapToObj(i -> new Write(
-                        new Tag(7, 2 + i), 1, Op.PUT, Merge.KEEP, new Key("c", "id"), List.of(Field.of("f", i == 0 ? json : "1")), List.of()))
+                        new Tag(7, 2 + i),
+                        1,
+                        Op.PUT,
+                        Merge.KEEP,
+                        new Key("c", "id"),
+                        List.of(Field.of("f", i == 0 ? json : "1")),
+                        List.of()))
                 .toList();
         return Blocks.encode(writes, new Lineage()).getFirst();
     }

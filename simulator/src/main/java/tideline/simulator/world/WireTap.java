@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier;
 import tideline.clock.TickRanges;
 import tideline.clock.Verdict;
 import tideline.record.block.Block;
-import tideline.record.block.SliceCoder;
+import tideline.record.block.HeaderCoder;
 import tideline.simulator.audit.PeerClaims;
 import tideline.simulator.audit.TappedMessage;
 import tideline.simulator.model.Ledger;
@@ -42,7 +42,7 @@ final class WireTap {
     /** Codecs remember maps in both directions, so this one is put through all that the peer's is. */
     private final Codec peersCodec = new Codec();
 
-    private SliceCoder sentSlices = new SliceCoder();
+    private HeaderCoder sentHeaders = new HeaderCoder();
     private WriteSet requesterHolds = WriteSet.EMPTY;
 
     /** What both held at the verdict, and all that the stream has carried since. Later writes may cross on the way. */
@@ -77,10 +77,10 @@ final class WireTap {
         switch (message) {
             case Message.VerdictReply reply -> {
                 checkVerdict(reply.verdict());
-                sentSlices = new SliceCoder();
+                sentHeaders = new HeaderCoder();
             }
             case Message.Writes writes ->
-                sentSlices.restore(writes.blocks()).forEach(block -> checkIsMissing(Block.parse(block)));
+                sentHeaders.restore(writes.blocks()).forEach(block -> checkIsMissing(Block.parse(block)));
             case Message.Offer _ ->
                 Violation.unless(
                         !(isOnTrain && isToTrain) || hasEndWithoutDepot,

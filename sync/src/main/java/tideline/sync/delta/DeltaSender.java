@@ -18,6 +18,7 @@ import tideline.sync.custody.Copies;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.Role;
 import tideline.sync.model.TransferPlan;
@@ -65,6 +66,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     private final LogMaintenance logMaintenance;
     private final PeerFrontier frontier;
     private final PeerWrites peerWrites;
+    private final LiveHeaders.Stream liveHeaders;
     private final boolean followsBroadcast;
 
     /** Null unless the peer holds only a scope. */
@@ -135,6 +137,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         this.logMaintenance = logMaintenance;
         this.frontier = frontier;
         this.slices = slices;
+        liveHeaders = broadcast.newHeaderStream();
         peerWrites = new PeerWrites(need.held());
         isLoggedByPeer = need.plan() == TransferPlan.DELTA;
         followsBroadcast = peer.kind().followsBroadcast();
@@ -515,13 +518,20 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         return sinceLast.notPlainlyIn(ownInMessage).notPlainlyIn(confirmations.confirmed());
     }
 
+    private List<byte[]> forWire(List<Block> blocks) {
+        if (slices != null) {
+            return blocks.stream().map(slices::forWire).toList();
+        }
+        return followsBroadcast && isLoggedByPeer && peer.version() > ProtocolVersions.OLDEST
+                ? liveHeaders.forWire(blocks)
+                : blocks.stream().map(Block::bytes).toList();
+    }
+
     private void send(List<Block> blocks, ClockMap ownWrites, Unsettled unsettled) {
         Invariant.require(position <= env.log().extent().end(), "a stream at %d has passed the durable log", position);
         peer.willSendWrites(Math.max(position, partlySentThrough));
         long writes = Blocks.writeCount(blocks);
-        List<byte[]> bytes = blocks.stream()
-                .map(slices == null ? Block::bytes : slices::forWire)
-                .toList();
+        List<byte[]> bytes = forWire(blocks);
         boolean backlog = env.log().extent().end() - position > env.tuning().liveWrites();
         ClockMap settledByIt = !(peer.kind().settlesWrites() && isLoggedByPeer)
                 ? ClockMap.EMPTY

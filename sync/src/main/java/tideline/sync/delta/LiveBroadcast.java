@@ -46,11 +46,16 @@ public final class LiveBroadcast {
         boolean lagsBehind(long position);
     }
 
-    private record Joined(long next, @Nullable BroadcastBatch batch) {}
+    private record Joined(long next, @Nullable BroadcastBatch batch, List<LiveHeaders.Abridged> abridged) {
+        Joined(long next) {
+            this(next, null, List.of());
+        }
+    }
 
     private final Environment env;
     private final Confirmations confirmations;
     private final UnsettledWrites unsettledWrites;
+    private final LiveHeaders headers = new LiveHeaders();
     private final List<Follower> followers = new ArrayList<>();
 
     /** By the position at which each starts. There are gaps where nobody followed, or a snapshot was installed. */
@@ -96,6 +101,7 @@ public final class LiveBroadcast {
             end = joined.next();
             if (joined.batch() != null) {
                 keep(from, joined.batch());
+                headers.keep(joined.abridged());
             }
             if (end < to) {
                 // A full batch gains nothing by waiting, and resting would cap what every train is sent.
@@ -112,6 +118,10 @@ public final class LiveBroadcast {
         if (restUntilMillis > env.nowMillis()) {
             env.loop().schedule(restUntilMillis - env.nowMillis(), env::changed);
         }
+    }
+
+    LiveHeaders.Stream newHeaderStream() {
+        return headers.new Stream();
     }
 
     void follow(Follower follower) {
@@ -217,17 +227,18 @@ public final class LiveBroadcast {
         LogRead read = env.log().read(from, limit, nothing, 4 * env.tuning().readBytes());
         if (!(read instanceof LogRead.Found(var logged, long next))) {
             // Each stream will find that out for itself.
-            return new Joined(log.end(), null);
+            return new Joined(log.end());
         }
         // If the log has just been repacked, the first block reaches back into the batch before, and cannot follow it.
         if (Blocks.writeCount(logged) != next - from) {
-            return new Joined(next, null);
+            return new Joined(next);
         }
         List<Block> blocks = List.copyOf(BroadcastBatch.arrange(Blocks.untrimmed(logged), independent, allowsEcho));
         ClockMap newest = next == log.end() ? log.newest() : null;
         return new Joined(
                 next,
                 new BroadcastBatch(
-                        blocks, next, newest, confirmations.ownPartOf(blocks), unsettledWrites.among(blocks)));
+                        blocks, next, newest, confirmations.ownPartOf(blocks), unsettledWrites.among(blocks)),
+                headers.abridge(blocks));
     }
 }

@@ -8,8 +8,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tideline.log.LogRead;
 import tideline.record.block.Block;
+import tideline.record.block.HeaderCoder;
 import tideline.record.block.RowFilter;
-import tideline.record.block.SliceCoder;
 import tideline.record.range.RangeSet;
 import tideline.sync.delta.SliceSource;
 import tideline.sync.host.Environment;
@@ -35,7 +35,7 @@ final class Slicer implements SliceSource {
     private final SettlingWait settling;
     private final SliceWorkers live;
     private final SliceWorkers backlogs;
-    private final SliceCoder coder = new SliceCoder();
+    private final HeaderCoder coder = new HeaderCoder();
     private int messageBytes;
     private double shareOfBytes = FIRST_SHARE_OF_BYTES;
     private volatile boolean closed;
@@ -57,7 +57,7 @@ final class Slicer implements SliceSource {
 
     @Override
     public byte[] forWire(Block block) {
-        return coder.abridge(block);
+        return block.isSparse() ? coder.abridge(block) : block.bytes();
     }
 
     @Override

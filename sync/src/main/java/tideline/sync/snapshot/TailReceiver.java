@@ -2,7 +2,7 @@ package tideline.sync.snapshot;
 
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
-import tideline.record.block.SliceCoder;
+import tideline.record.block.HeaderCoder;
 import tideline.sync.snapshot.staging.SpoolEntry;
 import tideline.sync.snapshot.staging.StagedTransfer;
 import tideline.sync.stream.ReceiveWindow;
@@ -17,7 +17,7 @@ public final class TailReceiver implements WriteReceiver {
     private final long generation;
     private final long gapWrites;
     private final ReceiveWindow window;
-    private final @Nullable SliceCoder slices;
+    private final @Nullable HeaderCoder slices;
     private long receivedBytes;
 
     /** As of the last time that all which had come was loaded, and so counted. */
@@ -26,7 +26,7 @@ public final class TailReceiver implements WriteReceiver {
     private boolean closed;
 
     public TailReceiver(StagedTransfer staged, Peer peer, VerdictReply reply, boolean isScoped) {
-        slices = isScoped ? new SliceCoder() : null;
+        slices = isScoped ? new HeaderCoder() : null;
         this.staged = staged;
         this.generation = staged.generation();
         staged.noteSource(peer);

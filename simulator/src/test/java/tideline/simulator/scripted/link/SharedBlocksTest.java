@@ -1,20 +1,20 @@
 package tideline.simulator.scripted.link;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import tideline.log.LogRead;
-import tideline.clock.ClockMap;
-import tideline.clock.CausalContext;
-import tideline.log.Log;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.log.Log;
 import tideline.log.LogLimits;
+import tideline.log.LogRead;
 import tideline.record.block.Block;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;

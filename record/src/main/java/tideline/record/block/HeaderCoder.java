@@ -3,6 +3,7 @@ package tideline.record.block;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import tideline.base.Invariant;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
@@ -16,26 +17,50 @@ import tideline.record.column.BitUnpacker;
 import tideline.record.column.NumberReader;
 
 /**
- * Abridges the sparse blocks of one stream, or restores them at its other end. Both ends must see every block, in order.
+ * Abridges blocks of one stream, or restores them at its other end. Both ends must see every abridged block, in order.
  *
- * <p>A second's slice names nearly every writer in the fleet, and their random ids would take as many bytes as its rows.
- * So its spans cross the link as changes to the map of the slices before it. Its body crosses as it is.
+ * <p>A live block names nearly every writer in the fleet, and in a slice their random ids would take as many bytes as the rows.
+ * So its spans cross the link as changes to the map of the blocks before it. Its body crosses as it is.
  */
-public final class SliceCoder {
-    /** In the place of a block's version. */
-    private static final int ABRIDGED = 9;
+public final class HeaderCoder {
+    // In the place of a block's version.
+    private static final int SPARSE = 9;
+    private static final int DENSE = 11;
+    private static final int BASE = 12;
+
+    /** A block must name one in so many of the base's clocks, since each of the others costs a bit or two. */
+    private static final int NAMED_ONE_IN = 8;
+
+    private static final int LEAST_CLOCKS = 3;
+    private static final int HEADER_ONE_IN = 16;
 
     private ClockMap base = ClockMap.EMPTY;
 
-    /** A block that is not sparse comes back as it is. */
+    /** Goes among a stream's blocks, and brings its decoder into step with a coder that has this {@link #base}. */
+    public static byte[] restartFrom(ClockMap base) {
+        var out = new ByteWriter().oneByte(BASE);
+        base.writeTo(out);
+        return withChecksum(out);
+    }
+
+    /** What the next block is coded against. */
+    public ClockMap base() {
+        return base;
+    }
+
+    public boolean isWorthAbridging(Block block) {
+        return block.ranges().size() >= Math.max(LEAST_CLOCKS, base.size() / NAMED_ONE_IN)
+                && block.bodyOffset() >= block.bytes().length / HEADER_ONE_IN;
+    }
+
     public byte[] abridge(Block block) {
-        if (!block.isSparse()) {
-            return block.bytes();
-        }
+        Invariant.require(!block.isTrimmed(), "a trimmed block cannot be sent");
         BlockHeader header = block.header();
         int bodyBytes = block.bytes().length - Integer.BYTES - block.bodyOffset();
         var out = new ByteWriter(block.bytes().length);
-        out.oneByte(ABRIDGED).varLong(header.rawBytes()).fixedLong(header.highestStamp());
+        out.oneByte(block.isSparse() ? SPARSE : DENSE)
+                .varLong(header.rawBytes())
+                .fixedLong(header.highestStamp());
         try (var packer = new BitPacker(out)) {
             writeSpans(header.ranges(), packer);
         }
@@ -47,7 +72,16 @@ public final class SliceCoder {
 
     /** See {@link #restore(byte[])}. */
     public List<byte[]> restore(List<byte[]> sent) {
-        return sent.stream().map(this::restore).toList();
+        List<byte[]> blocks = new ArrayList<>();
+        for (byte[] bytes : sent) {
+            if (bytes.length > Integer.BYTES && bytes[0] == BASE) {
+                requireChecksum(bytes);
+                base = ClockMap.readFrom(new ByteReader(bytes, 1, bytes.length - Integer.BYTES - 1));
+            } else {
+                blocks.add(restore(bytes));
+            }
+        }
+        return blocks;
     }
 
     /**
@@ -57,11 +91,10 @@ public final class SliceCoder {
      */
     public byte[] restore(byte[] sent) {
         int end = sent.length - Integer.BYTES;
-        if (end <= 0 || sent[0] != ABRIDGED) {
+        if (end <= 0 || (sent[0] != SPARSE && sent[0] != DENSE)) {
             return sent;
         }
-        int expected = new ByteReader(sent, end, Integer.BYTES).fixedInt();
-        MalformedException.unless(Checksums.of(sent, 0, end) == expected, "slice fails its checksum");
+        requireChecksum(sent);
         var out = new ByteWriter(sent.length + 10 * base.size());
         try (var unpacker = new BitUnpacker(sent, 1, end);
                 var packer = new BitPacker(out)) {
@@ -71,7 +104,7 @@ public final class SliceCoder {
                     in.fixedLong(),
                     readSpans(unpacker),
                     ClockMap.readFrom(in),
-                    true,
+                    sent[0] == SPARSE,
                     (int) in.upTo(Block.MAX_WRITES));
             header.writeTo(packer);
             out.raw(sent, in.position(), in.remaining());
@@ -98,7 +131,7 @@ public final class SliceCoder {
         }
         packer.numbers(gaps);
         packer.numbers(lengths);
-        packer.out.list(ranges.openings(), Clock::writeTo);
+        packer.out.list(ranges.openings(), Clock::writeTo).fixedInt(hashOf(ranges));
     }
 
     private TickRanges readSpans(BitUnpacker unpacker) {
@@ -114,12 +147,29 @@ public final class SliceCoder {
                 spans.add(new long[] {all.clock(i), first, first + length - 1});
             }
         }
-        MalformedException.unless(!spans.isEmpty(), "a slice has no spans");
-        return new TickRanges(
+        MalformedException.unless(!spans.isEmpty(), "a block has no spans");
+        var ranges = new TickRanges(
                 spans.stream().mapToLong(span -> span[0]).toArray(),
                 spans.stream().mapToLong(span -> span[1]).toArray(),
                 spans.stream().mapToLong(span -> span[2]).toArray(),
                 unpacker.in.list(Clock::readFrom));
+        MalformedException.unless(unpacker.in.fixedInt() == hashOf(ranges), "a block is coded against another map");
+        return ranges;
+    }
+
+    /** A decoder that was out of step would otherwise give the writes other tags. */
+    private static int hashOf(TickRanges ranges) {
+        long hash = 0;
+        for (int span = 0; span < ranges.size(); span++) {
+            hash = 31 * (31 * hash + ranges.clock(span)) + ranges.firstTick(span);
+        }
+        return Long.hashCode(hash);
+    }
+
+    private static void requireChecksum(byte[] sent) {
+        int end = sent.length - Integer.BYTES;
+        int expected = new ByteReader(sent, end, Integer.BYTES).fixedInt();
+        MalformedException.unless(Checksums.of(sent, 0, end) == expected, "an abridged block fails its checksum");
     }
 
     private static byte[] withChecksum(ByteWriter out) {
