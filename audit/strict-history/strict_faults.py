@@ -3,6 +3,7 @@ import glob
 
 from common import *
 from diskfaults import cli, overwrite, used_bytes
+from strict_scopes import SCOPES
 
 FAULT_SETS = {  # methods of Faults, each listed as often as it should be drawn
     "plain": ["kill", "kill", "restart", "pause", "tunnel", "tunnel", "link", "flap", "slow", "tunnel_kill", "tunnel_kill"],
@@ -12,6 +13,7 @@ FAULT_SETS = {  # methods of Faults, each listed as often as it should be drawn
     "disks": ["wipe", "backup", "copy"],
     "damage": ["damage_log", "damage_store", "damage_outbox"],
     "clocks": ["clock"] * 2,
+    "rescope": ["rescope"] * 4,
 }
 NEED_ROOT = {"power", "full"}
 CUTS = ["reset", "blackhole"]
@@ -83,6 +85,16 @@ class Faults:
         node.env = {} if node.env else wrong
         self.note("clock", node, to=node.env.get("FAKETIME"))
         self.kill(node, r)
+
+    def rescope(self, node, r):
+        """Restarts a scoped train with other ranges. The pauses part the requests to its two lives."""
+        if was := node.scope:
+            r.choice([stop, lambda node: node.kill()])(node)
+            time.sleep(1)
+            node.scope = r.choice([scope for scope in SCOPES if scope != was])
+            self.note("rescoped", node, was=was)
+            time.sleep(1)
+            self.revive(node, r)
 
     # Links
 

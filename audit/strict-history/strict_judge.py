@@ -4,7 +4,9 @@ A rule begins with the ids of its promises in audit/history/PROMISES.md. Those a
 """
 from collections import Counter
 
+from strict_counters import CounterRules
 from strict_replay import *
+from strict_scopes import ScopeRules
 
 
 class Judge:
@@ -17,11 +19,13 @@ class Judge:
         self.serving_since = {(e["node"], e["life"]): e["t1"] for e in reversed(self.of("status")) if e["status"] == 200}
         self.first_sent = {e["request"]: e["t0"] for e in reversed(self.of("write"))}
         self.model = Model(events, self.must)
-        self.replay = Replay(events, self.model, self.must)
+        self.scopes, self.counters = ScopeRules(self), CounterRules(self.model, self.must)
+        self.replay = Replay(events, self.model, self.counters, self.must)
         self.check_reads()
         self.check_writes()
         self.check_feeds()
         self.check_rests()
+        self.scopes.check()
 
     def must(self, rule, holds, *why):
         self.counts[rule] += 1
@@ -61,7 +65,9 @@ class Judge:
             if e.get("final"):
                 self.must("B12 a read is served", e["status"] == 200, *where(e), e["status"])
             elif e["status"] > 0 and not e.get("wait"):
-                self.must("B12 a read is served", e["status"] in (200, 404) or self.may_lack_data(e), *where(e), e["got"])
+                self.must("B12 a read is served", e["status"] in (200, 404) or self.may_lack_data(e) or self.scopes.excuses(e), *where(e), e["got"])
+            if e["status"] in (200, 404):
+                self.counters.check(e)
             if e["status"] == 404:
                 self.must("D20 no 404 while restoring", e["state"] != "restoring", *where(e))
             if e["status"] == 200:
@@ -82,7 +88,7 @@ class Judge:
         for e in (e for e in self.of("write") if e["status"] > 0):
             reads_first = "cond" in e or self.was_damaged(e["node"], e["t1"])
             may_refuse = "cond" in e and e["status"] == 412 or reads_first and self.may_lack_data(e) or self.may_lack_room(e)
-            may_refuse = self.may_lack_key(e) or self.may_lack_first_try(e) or may_refuse
+            may_refuse = self.may_lack_key(e) or self.may_lack_first_try(e) or self.scopes.excuses(e) or may_refuse
             self.must("B14 a write is taken", is_saved(e) or may_refuse, *where(e), e["got"])
             if first := answered.get((e["request"], e["disk"])):
                 overlaps = not is_saved(e) and e["t0"] < first["t1"]
@@ -126,16 +132,24 @@ class Judge:
                     if e["main"]:
                         whole.discard(node)
                 elif kind == "change":
-                    self.check_change(node, t, change, ticks, e["main"] and node in whole)
+                    self.check_change(node, t, change, ticks, e["main"] and node in whole, e["covers"])
                     due = successors.setdefault((node, at), change["tag"]) if at else change["tag"]
                     self.must("D19 a feed resumes alike", change["tag"] == due, node, t, at, change["tag"], due)
                 at = id or at
 
-    def check_change(self, node, t, change, ticks, is_whole):
+    def has_given(self, clock, given, due, scope):
+        """Whether a feed that is at one tick owes nothing up to another. A scoped train's skips what is outside, and so perhaps what nobody has shown."""
+        skipped = map(self.model.ticks[clock].get, range(given + 1, due + 1))
+        return all(scope is not None and not (w and includes(scope, w.key)) for w in skipped)
+
+    def check_change(self, node, t, change, ticks, is_whole, scope):
         x = self.model.tagged[change["tag"]]
-        self.must("B4 D19 a feed is in order", ticks.get(x.clock, 0 if is_whole else x.tick - 1) == x.tick - 1, node, t, x, ticks.get(x.clock))
+        given = ticks.get(x.clock, 0 if is_whole else x.tick - 1)
+        self.must("B4 D19 a feed is in order", given < x.tick and self.has_given(x.clock, given, x.tick - 1, scope), node, t, x, given)
+        if scope is not None:
+            self.must("D93 a feed has no record from outside", includes(scope, x.key), node, t, x)
         if is_whole:
-            self.must("D9 a feed gives causes first", all(ticks.get(c, 0) >= tick for c, tick in x.past.items()), node, t, x)
+            self.must("D9 a feed gives causes first", all(self.has_given(c, ticks.get(c, 0), tick, scope) for c, tick in x.past.items()), node, t, x)
         ticks[x.clock] = x.tick
         if x.n and not self.was_damaged(x.node, t):
             line = self.model.asked.get(x.n, [None])[0]

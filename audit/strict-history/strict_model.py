@@ -2,12 +2,16 @@
 
 A map is {clock: last tick}. A disk is (replica, number), and the number rises when the disk is replaced.
 Throughout, v is a write that set a value, f is the field of that value, and x is a write that might remove it.
+A write is *blind* if its replica's scope lacked the record. It still follows all that its replica had shown, but replaces none of it.
 """
 import bisect
 from collections import defaultdict
 from functools import cache
 
+from strict_scopes import includes
+
 NEVER = float("inf")
+STAMP_SLACK = 1  # seconds within which stamps follow real time, as long as no wall clock is wrong
 READS = ("get", "scan", "query", "export", "conflicts")
 
 
@@ -46,7 +50,7 @@ def tags_of(e):
 def records(e):
     """{(collection, id): record} of a read that was answered."""
     found = [e["got"]] * (e["status"] == 200) if e["kind"] == "get" else e["got"] if e["kind"] == "export" else e["got"]["records"]
-    return [((c, r["id"]), r) for r in found if (c := r.get("collection") or e["c"]) in ("k", "l", "m", "u")]
+    return [((c, r["id"]), r) for r in found if (c := r.get("collection") or e["c"]) in ("k", "l", "m", "u", "f", "t")]
 
 
 def values(r):
@@ -57,6 +61,7 @@ class Write:
     """It was saved, if at all, between t0 and t1. One that nobody has shown has no tag."""
     tag = clock = None
     tick, past, cond, resolves = NEVER, {}, None, None
+    is_blind = may_be_blind = False
 
     def __init__(self, line, node, disk=None, t0=0, t1=NEVER):
         self.line, self.node, self.disk, self.t0, self.t1, self.n = line, node, disk, t0, t1, number(line)
@@ -76,9 +81,12 @@ class Model:
         self.requests = defaultdict(list)  # by request: the tries that were saved, or may have been
         self.polls = defaultdict(list)  # by disk: the newest maps that it gave
         self.damaged, disks = {}, {}  # by disk: when it was first damaged
+        self.scopes = defaultdict(list)  # by replica: all that it was started with
+        self.clocks_are_right = not any(e["kind"] == "clock" for e in events)
         for e in events:
             if e["kind"] == "start":
                 disks[e["node"]] = disk_of(e)
+                self.scopes[e["node"]] += [e["scope"]] * (e["scope"] not in self.scopes[e["node"]])
             if e["kind"] == "damaged":
                 self.damaged.setdefault(disks[e["node"]], e["t1"])
             if e["kind"] == "write" and e["status"] in (0, 200, 202, 500):
@@ -124,9 +132,17 @@ class Model:
             if tries := [e for e in tries or self.asked.get(w.n, (None, ()))[1] if e["t0"] < t]:
                 w.t0, w.cond, w.resolves = min(e["t0"] for e in tries), tries[0].get("cond"), tries[0].get("resolves")
                 w.disk = disk_of(tries[0]) if tries[0]["disk"] == tries[-1]["disk"] else None
+            self.note_blindness(w, tries)
             if w.n:
                 self.numbered[w.n].append(w)
         w.t1, self.born[w.clock] = min(w.t1, t), min(self.born.get(w.clock, t), t)
+        return w
+
+    def note_blindness(self, w, tries):
+        scopes = self.scopes[w.node]
+        said_inside = tries and len(tries) == 1 and is_saved(tries[0]) and not tries[0]["outside"]
+        w.is_blind = not any(includes(scope, w.key) for scope in [e["scope"] for e in tries or ()] or scopes)
+        w.may_be_blind = w.is_blind or not said_inside and not all(includes(scope, w.key) for scope in scopes)
         return w
 
     def name_changes(self, e):
@@ -153,7 +169,7 @@ class Model:
         for tries in self.requests.values():
             disks = {e["disk"] for e in tries}
             if disks != {e["disk"] for e in tries if is_saved(e)}:
-                yield from (Write(line, tries[0]["node"], None, tries[0]["t0"]) for line in tries[0]["lines"]
+                yield from (self.note_blindness(Write(line, tries[0]["node"], None, tries[0]["t0"]), tries) for line in tries[0]["lines"]
                             if len(self.numbered.get(number(line), ())) < len(disks))
 
     def may_cover(self, heads, clock, tick):
@@ -190,7 +206,14 @@ class Model:
         return (w for w in reversed(writes[:bisect.bisect(writes, x.t1, key=lambda w: w.t0)]) if w is not x)
 
     def may_reach(self, x, v, f):
-        return x is not v and x.touches(f) and (self.may_follow(x, v) or x.latest and not has(v.past, x))
+        may_see = not x.is_blind or x.node == v.node and x.clock in (None, v.clock)
+        return x is not v and x.touches(f) and (may_see and self.may_follow(x, v) or x.latest and not self.outranks(v, x))
+
+    def outranks(self, w, other):
+        """True only if it surely does. A blind write ranks by its time."""
+        if w.may_be_blind and w.clock != other.clock:
+            return self.clocks_are_right and w.t0 > other.t1 + STAMP_SLACK
+        return has(w.past, other)
 
     def was_hidden(self, x, v, f):
         """True only if a value that outranks v surely stood at x's replica when it saved x."""
@@ -201,7 +224,7 @@ class Model:
         """A `keep` value replaces only the value in the body, and those that it resolves. A condition says which values were there."""
         if not self.may_reach(x, v, f):
             return False
-        if x.latest or x.resolves == v.tag:
+        if x.latest or x.may_be_blind or x.resolves == v.tag:
             return True
         if x.cond is not None:
             return bool(x.cond) and (f, v.n) in (x.cond["body"].items() if f in x.fields else values(x.cond))
@@ -218,9 +241,11 @@ class Model:
         """For an x that follows v: true only if it surely removed the value. A conflict stays, even if x's own replica wrote it."""
         if not x.touches(f):
             return False
+        if x.may_be_blind:
+            return self.outranks(x, v) if x.latest else x.is_blind and x.clock == v.clock and f in x.fields
         if x.latest or f not in x.fields or x.resolves == v.tag or x.cond and x.cond["body"].get(f) == v.n:
             return True
-        return not any(f in u.fields and u is not v and not has(v.past, u) and v.tag not in self.hiders.get(u.tag, ())
+        return not any(f in u.fields and u is not v and not self.outranks(v, u) and v.tag not in self.hiders.get(u.tag, ())
                        and self.may_follow(x, u) for u in self.before(x))
 
     def removers(self, v, f):

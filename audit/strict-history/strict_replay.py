@@ -20,8 +20,8 @@ def where(e):
 
 
 class Replay:
-    def __init__(self, events, model, must):
-        self.m, self.must = model, must
+    def __init__(self, events, model, counters, must):
+        self.m, self.counters, self.must = model, counters, must
         self.shown, self.earlier = defaultdict(dict), defaultdict(list)  # by disk: a map, and its copies with their times
         self.standing = defaultdict(lambda: defaultdict(set))  # by disk and record: values that were not yet seen to be absent
         self.outlived = {}  # by value: the map that was held by the last read that showed it
@@ -35,7 +35,7 @@ class Replay:
         for e in events:
             if e["kind"] == "feed":
                 steps += [(t, self.learn, disk_of(e), model.tagged[w["tag"]], t) for t, _, kind, w in e["items"] if kind == "change"]
-            elif e["kind"] in READS + ("clocks", "status") and e["status"] in (200, 404):
+            elif e["kind"] in READS + ("clocks", "status", "file") and e["status"] in (200, 206, 404):
                 steps += [(e["t0"], self.begin_read, e), (e["t1"] + 1e-9, self.end_read, e)]
             elif e["kind"] == "start":
                 self.started[e["node"]].append((e["t1"], e["disk"]))
@@ -134,6 +134,8 @@ class Replay:
             self.must("D21 D48 not current in a tunnel", not self.cut_off(e["node"], e["t0"] - 12, e["t1"]), *where(e))
         if e["kind"] == "status":
             self.check_status(e, own)
+        elif e["kind"] == "file":
+            e["held"] = floor
         elif e["kind"] != "clocks":
             self.check_records(e)
         elif not self.m.is_refilling(e):
@@ -164,6 +166,9 @@ class Replay:
                 self.must("D4 D11 a value was written there", written == (*key, n), *where(e), key, f, n)
                 if n not in m.doubtful and m.numbered.get(n) and not has(causes, v := m.numbered[n][0]):
                     join(causes, self.closure(v))
+        for w in self.counters.shown_by(e):
+            if not has(causes, w):
+                join(causes, self.closure(w))
         e["dues"].append(("B5 D9 causes are shown with a write", causes))
         for _, due in e["dues"]:
             join(e["held"], due)
@@ -178,7 +183,7 @@ class Replay:
             keys = [(e["c"], e["id"])]
         else:
             keys = list(seen) if e["kind"] == "conflicts" else [key for key in standing if key[0] == e.get("c", key[0])]
-        for key in keys:
+        for key in (key for key in keys if includes(e["covers"], key)):
             for v, f in list(standing[key]):
                 if has(e["held"], v) and (e["kind"] != "query" or key in seen or f == "a"):
                     if (f, v.n) in seen.get(key, ()):

@@ -1,11 +1,14 @@
 """Sets up the fleet, and takes it through rounds of load, faults and healing."""
+import copy
 import types
 
 import own_disks
 from common import *
 from rogue import secure
 from strict_clients import Clients
+from strict_counters import CounterClients
 from strict_faults import FAULT_SETS, NEED_ROOT, Faults
+from strict_scopes import SCOPES
 
 D, T = "depot-{}".format, "train-{}".format
 LAYOUTS = {  # each replica, and those that it dials
@@ -20,10 +23,10 @@ DISK_MIB = 400
 BALLAST_MBIT = 24
 
 
-def mount_own_disks(fleet):
+def mount_own_disks(fleet, mib=DISK_MIB):
     for node in fleet.replicas:
         place = types.SimpleNamespace(dir=fleet.dir, replicas=[])
-        node.device = own_disks.Replica(place, node.name, node.role).use_disk("ext4", DISK_MIB)
+        node.device = own_disks.Replica(place, node.name, node.role).use_disk("ext4", mib)
         node.data = node.device.data
 
 
@@ -34,10 +37,32 @@ def keep_logs_and_unmount(fleet, folder):
         own_disks.works("umount", "-l", mount)
 
 
+def scope_flags(node):
+    return [word for text in node.scope or () for word in ("--scope", text)]
+
+
+def agree(fleet, deadline):
+    """Waits until the full replicas are equal, and the scoped trains equal them within their scopes. Returns the seconds that took."""
+    began, full = now(), copy.copy(fleet)
+    full.replicas = [node for node in fleet.replicas if not node.scope]
+
+    def equals_a_depot(train):
+        url = "/v1/digest?" + urllib.parse.urlencode([("scope", text) for text in train.scope])
+        answers = [node.call("GET", url) for node in (train, full.replicas[0])]
+        return all(a.status == 200 for a in answers) and answers[0].json()["digest"] == answers[1].json()["digest"]
+    for node in (node for node in fleet.replicas if node.scope):
+        until(lambda: (s := node.status())["state"] == "current" and not s["unsent_writes"] and not s["parked_writes"], deadline - now(), f"{node.name} did not rest", 0.2)
+    full.converge(deadline - now())
+    for node in (node for node in fleet.replicas if node.scope):
+        until(lambda: equals_a_depot(node), deadline - now(), f"{node.name} did not equal a depot", 0.2)
+    return now() - began
+
+
 class Rig:
     def __init__(self, fleet, options):
         self.fleet, self.nodes, self.options, self.random = fleet, fleet.replicas, options, random.Random(options.seed)
         self.clients = Clients(fleet, options.seed)
+        self.clients.more = [kind(self.clients) for name, kind in dict(counters=CounterClients).items() if name in options.features]
         self.faults = Faults(fleet, self.clients.note, BALLAST_MBIT * options.ballast)
         self.serve, fleet.processes.serve = fleet.processes.serve, self.launch
         if options.tls:
@@ -45,6 +70,8 @@ class Rig:
         for node in self.nodes:
             node.env, node.disk = {}, 0  # the disk's number rises when it is replaced
             node.launcher = options.previous or LAUNCHER
+            is_scoped = "scopes" in options.features and node.role == "train" and node.name != T(1)
+            node.scope = SCOPES[int(node.name[-1]) % 2] if is_scoped else None
         if NEED_ROOT.intersection(options.faults):
             mount_own_disks(fleet)
         for relay in fleet.relays:
@@ -54,10 +81,10 @@ class Rig:
         node = self.fleet.named[flags[flags.index("--name") + 1]]
         if node.disk or node.life >= 0 and self.random.random() < 0.7:  # a new disk always gets the new build
             node.launcher = LAUNCHER
-        self.clients.note("start", node, disk=node.disk, launcher=str(node.launcher))
+        self.clients.note("start", node, disk=node.disk, scope=node.scope, launcher=str(node.launcher))
         trains = {f"{HOST}:{relay.port}" for relay in self.fleet.relays if relay.ends[1].role == "train"}
         flags = ["--neighbour" if value in trains else flag for flag, value in zip(flags, flags[1:] + [""])]
-        return self.serve(node.launcher, flags, log, node.env | {"TIDELINE_JAVA_OPTS": JAVA_OPTIONS}, cpus)
+        return self.serve(node.launcher, flags + scope_flags(node), log, node.env | {"TIDELINE_JAVA_OPTS": JAVA_OPTIONS}, cpus)
 
     def record_changes_of(self, relay):
         change, lock = relay.set, threading.Lock()
@@ -76,7 +103,7 @@ class Rig:
         if self.options.ballast:
             for _ in range(6):
                 self.clients.ballast(self.nodes[0], self.random, 200)
-            self.fleet.converge()
+            agree(self.fleet, now() + 60)
             for node in self.nodes:
                 node.set_links(mbit=BALLAST_MBIT)
                 thread(self.clients.loop, self.clients.ballast, node, random.Random(self.random.random()))
@@ -99,7 +126,7 @@ class Rig:
 
     def converge(self, deadline):
         """A digest may be the first read to meet a damaged block. The repair then has the rest of the minute."""
-        while "store that is damaged" in str(took := attempt(self.fleet.converge, deadline - now())) and now() < deadline:
+        while "store that is damaged" in str(took := attempt(agree, self.fleet, deadline)) and now() < deadline:
             time.sleep(0.5)
         return took
 

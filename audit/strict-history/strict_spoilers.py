@@ -1,28 +1,54 @@
 """Falsifies a clean record in one way at a time, to show that the judge can fail. It picks its victims from the record alone."""
 import json
 
+from strict_counters import SET, items_in, sign_of
 from strict_judge import Judge
 from strict_model import number, records, split
+from strict_scopes import includes, key_of
 
 
 def answered(h, *kinds):
     return [e for e in h if e["kind"] in kinds and e["status"] == 200]
 
 
-def finals(h):
-    """The last export of each replica."""
-    return list({e["node"]: e for e in answered(h, "export") if e.get("final")}.values())
+def finals(h, scoped=False):
+    """The last export of each full replica, or of each scoped train."""
+    return list({e["node"]: e for e in answered(h, "export") if e.get("final") and bool(e["scope"]) == scoped}.values())
 
 
-def changes(h):
-    items = max((e["items"] for e in h if e["kind"] == "feed"), key=len)
+def changes(h, scoped=False):
+    items = max((e["items"] for e in h if e["kind"] == "feed" and bool(e["covers"]) == scoped), key=len)
     clock = lambda item: item[2] == "change" and split(item[3]["tag"])[0]
     return items, next(i for i in range(1, len(items) - 1) if clock(items[i]) and clock(items[i - 1]) == clock(items[i]) == clock(items[i + 1]))
 
 
+class Epilogue:
+    """Adds requests after the last round, a second apart."""
+
+    def __init__(self, h):
+        self.h, self.t = h, max(e["t1"] for e in h)
+
+    def add(self, at, **event):
+        self.t += 1
+        self.h.append(dict(node=at["node"], disk=at["disk"], scope=at["scope"], covers=at["scope"], t0=self.t, t1=self.t + 0.5,
+                           url="", status=200, state="offline") | event)
+
+    def patch(self, at, w):
+        line = dict(op="patch", collection="k", id="zz", merge="keep", body={"a": w["value"]})
+        self.add(at, kind="write", lines=[line], request=-w["value"], outside=bool(at["scope"]), got={"tag": w["tag"]})
+
+    def get(self, at, **record):
+        self.add(at, kind="get", c="k", id="zz", got=dict(id="zz", conflicts={}) | record)
+
+
+def made_up(*writers):
+    """A value and a tag for each (export, tick)."""
+    return (dict(value=10 ** 9 + i, tag=f"{e['node']}:0000000000000000:{tick}") for i, (e, tick) in enumerate(writers))
+
+
 def lose_everywhere(h):
     """An answered write leaves no other trace: no replica ever shows it."""
-    e = [e for e in answered(h, "write") if len(e["lines"]) == 1][-1]
+    e = [e for e in answered(h, "write") if len(e["lines"]) == 1 and not e["scope"]][-1]
     line = dict(op="put", collection="u", id="lost", merge="keep", body={"a": 10 ** 9})
     h.append({k: v for k, v in e.items() if k != "cond"} | dict(lines=[line], request=-1, url="", got={"tag": e["node"] + ":0000000000000000:1"}))
 
@@ -57,9 +83,9 @@ def revive_at_rest(h):
 
 def revive_once(h):
     """One read shows a value again, just after its replica answered the write that replaced it."""
-    e = next(e for e in answered(h, "write") if e.get("cond", {}).get("body") and e["lines"][0]["op"] == "put")
+    e = next(e for e in answered(h, "write") if e.get("cond", {}).get("body") and not e["scope"] and e["lines"][0]["op"] == "put")
     h.append(dict(kind="get", node=e["node"], disk=e["disk"], t0=e["t1"] + 0.001, t1=e["t1"] + 0.002, status=200, state="offline",
-                  c=e["lines"][0]["collection"], id=e["cond"]["id"], got=e["cond"]))
+                  url="", scope=e["scope"], covers=e["scope"], c=e["lines"][0]["collection"], id=e["cond"]["id"], got=e["cond"]))
 
 
 def skip_in_a_feed(h):
@@ -100,21 +126,103 @@ def refuse_what_is_saved(h):
 
 def erase_own_conflict(h):
     """After the last round, a plain write replaces the value in the body, and also its own replica's conflicting value (N2)."""
-    (here, there), t = finals(h)[:2], max(e["t1"] for e in h)
-    own, rival, last = (dict(value=10 ** 9 + i, tag=f"{e['node']}:0000000000000000:{tick}")
-                        for i, (e, tick) in enumerate([(here, 1), (there, 1), (here, 2)]))
+    (here, there), after = finals(h)[:2], Epilogue(h)
+    own, rival, last = made_up((here, 1), (there, 1), (here, 2))
+    after.patch(here, own)
+    after.patch(there, rival)
+    after.get(here, body={"a": rival["value"]}, conflicts={"a": [own]}, winners={"a": rival})
+    after.patch(here, last)
+    after.get(here, body={"a": last["value"]})
 
-    def add(step, at, **event):
-        h.append(dict(node=at["node"], disk=at["disk"], t0=t + step, t1=t + step + 0.5, status=200, state="offline", **event))
 
-    def write(step, at, w):
-        line = dict(op="patch", collection="k", id="own", merge="keep", body={"a": w["value"]})
-        add(step, at, kind="write", lines=[line], request=-step, url="", got={"tag": w["tag"]})
-    write(1, here, own)
-    write(2, there, rival)
-    add(3, here, kind="get", c="k", id="own", got=dict(id="own", body={"a": rival["value"]}, conflicts={"a": [own]}, winners={"a": rival}))
-    write(4, here, last)
-    add(5, here, kind="get", c="k", id="own", got=dict(id="own", body={"a": last["value"]}, conflicts={}))
+# Scopes
+
+def deny_an_outside_record(h):
+    next(e for e in h if e["kind"] == "get" and e["status"] == 421 and not e["wait"]).update(status=404, state="current")
+
+
+def answer_beyond_the_scope(h):
+    next(e for e in h if e["kind"] == "beyond" and e["status"] == 421).update(status=200)
+
+
+def refuse_an_inside_write(h):
+    e = next(e for e in answered(h, "write") if e["scope"] and not e["outside"])
+    h.append(e | dict(request=-1, status=421, got={}))
+
+
+def take_an_outside_delete(h):
+    """It is answered 200, and removes nothing."""
+    train = finals(h, scoped=True)[0]
+    Epilogue(h).add(train, kind="write", lines=[dict(op="delete", collection="u", id="zz", merge="keep")], request=-1, outside=True,
+                    got={"tag": next(made_up((train, 1)))["tag"]})
+
+
+def hide_that_it_was_outside(h):
+    next(e for e in answered(h, "write") if e["outside"] and "key" not in e)["outside"] = False
+
+
+def keep_an_outside_record(h):
+    train = finals(h, scoped=True)[0]
+    train["got"] = sorted(train["got"] + [next(r for r in finals(h)[0]["got"] if r["collection"] == "u" and not includes(train["scope"], key_of(r)))], key=key_of)
+
+
+def filter_too_much(h):
+    finals(h, scoped=True)[0]["got"].pop()
+
+
+def skip_in_a_scoped_feed(h):
+    items, i = changes(h, scoped=True)
+    items.pop(i)
+
+
+def erase_an_unseen_value(h):
+    """A write outside the scope replaces a value that its train never showed."""
+    depot, train, after = finals(h)[0], finals(h, scoped=True)[0], Epilogue(h)
+    unseen, blind = made_up((depot, 1), (train, 1))
+    after.patch(depot, unseen)
+    after.patch(train, blind)
+    after.get(depot, body={"a": blind["value"]})
+
+
+# Counters and sets
+
+def add_to_a_counter(h, times):
+    """Every last export has one of its increments so many times more."""
+    for e in finals(h):
+        body = next(r["body"] for r in e["got"] if key_of(r) == ("c", "01"))
+        field, digit = min(item for item in items_in(body) if item[0] != SET)
+        body[field] += times * sign_of(field) * 4 ** digit
+
+
+def lose_an_increment(h):
+    add_to_a_counter(h, -1)
+
+
+def count_twice(h):
+    add_to_a_counter(h, 1)
+
+
+def change_after_the_end(h, *steps):
+    """Each step is what a change adds or removes, or the body that is then read."""
+    depot, after = finals(h)[0], Epilogue(h)
+    for tick, step in enumerate(steps, 1):
+        if "body" in step:
+            after.add(depot, kind="get", c="c", id="99", got=dict(id="99", conflicts={}) | step)
+        else:
+            after.add(depot, kind="write", lines=[dict(op="update", collection="c", id="99", merge="keep") | step], request=-tick, outside=False,
+                      got={"tag": next(made_up((depot, tick)))["tag"]})
+
+
+def survive_a_reset(h):
+    change_after_the_end(h, dict(adds=["c0", 1]), dict(removes=["c0", "*"]), dict(body={"c0": 4}))
+
+
+def survive_a_pull(h):
+    change_after_the_end(h, dict(adds=[SET, 1]), dict(removes=[SET, 1]), dict(body={SET: [1]}))
+
+
+def pull_a_later_addition(h):
+    change_after_the_end(h, dict(removes=[SET, 1]), dict(adds=[SET, 1]), dict(body={SET: []}))
 
 
 SPOILERS = {  # each with words from the rule that must catch it
@@ -123,18 +231,29 @@ SPOILERS = {  # each with words from the rule that must catch it
     save_twice: "saved once on a disk", save_twice_on_a_new_disk: "saved once across disks",
     refuse_with_room: "write is taken", refuse_what_is_saved: "was written there",
 }
+FEATURES_SPOILERS = {
+    "scopes": {
+        deny_an_outside_record: "gets 421", answer_beyond_the_scope: "gets 421", take_an_outside_delete: "gets 421",
+        refuse_an_inside_write: "write is taken", hide_that_it_was_outside: "says so", keep_an_outside_record: "from outside",
+        filter_too_much: "holds its ranges", skip_in_a_scoped_feed: "feed is in order", erase_an_unseen_value: "shown stays",
+    },
+    "counters": {
+        lose_an_increment: "counts until", count_twice: "counts once", pull_a_later_addition: "counts until",
+        survive_a_reset: "cancelled change is gone", survive_a_pull: "cancelled change is gone",
+    },
+}
 
 
-def spoil(text):
+def spoil(text, features):
     """Returns whether the judge caught every falsification."""
     if broken := list(Judge(json.loads(text)).broken):
         raise ValueError(f"the record is not clean: {broken}")
-    missed = []
-    for spoiler, rule in SPOILERS.items():
+    missed, spoilers = [], SPOILERS | {spoiler: rule for name in features for spoiler, rule in FEATURES_SPOILERS[name].items()}
+    for spoiler, rule in spoilers.items():
         spoiler(h := json.loads(text))
         caught = list(Judge(h).broken)
         print(spoiler.__name__, caught, flush=True)
         if rule not in str(caught):
             missed.append(spoiler.__name__)
-    print(f"FAIL: the judge missed {missed}" if missed else f"PASS: the judge caught all {len(SPOILERS)} falsifications")
+    print(f"FAIL: the judge missed {missed}" if missed else f"PASS: the judge caught all {len(spoilers)} falsifications")
     return not missed
