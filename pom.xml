@@ -20,6 +20,7 @@
     <module>store</module>
     <module>query</module>
     <module>sync</module>
+    <module>files</module>
     <module>server</module>
     <module>client</module>
     <module>mirror</module>

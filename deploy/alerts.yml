@@ -149,11 +149,18 @@ groups:
           summary: "{{ $labels.instance }} found damaged data, and mends itself. Replace its disk."
 
       - alert: TidelineDamageNotMended
-        expr: tideline_store_damaged == 1 or tideline_salvage == 1
+        expr: tideline_store_damaged == 1 or tideline_salvage == 1 or tideline_damaged_files > 0
         for: 1h
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} needs a peer that holds its writes; see 'When something is wrong'."
+
+      - alert: TidelineFilesUnderreplicated
+        expr: tideline_underreplicated_files > 0
+        for: 1d
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps {{ $value }} files that a full or absent depot should keep too. Fix or retire that depot."
 
       - alert: TidelineScrubBehind
         # The second part is for a replica that was running a week ago, and has not finished a pass since.

@@ -49,6 +49,7 @@ What older pages call a *removal* is now a tombstone.
 - [Users, roles and tokens](users.md)
 - [What a scoped train answers](scoped-api.md)
 - [Counters and sets](counters-and-sets.md)
+- [Files](files.md)
 - [The sync call and its checkpoints](sync-checkpoints.md)
 - [The PostgreSQL mirror](postgres-mirror.md)
 

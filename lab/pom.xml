@@ -63,7 +63,7 @@
               <includeScope>runtime</includeScope>
               <stripVersion>true</stripVersion>
               <excludeGroupIds>org.rocksdb,io.netty,io.prometheus,org.bouncycastle,com.github.luben,org.slf4j</excludeGroupIds>
-              <excludeArtifactIds>tideline-base,tideline-clock,tideline-record,tideline-log,tideline-store-api,tideline-store,tideline-query,tideline-sync,tideline-server,tideline-client,tideline-cli</excludeArtifactIds>
+              <excludeArtifactIds>tideline-base,tideline-clock,tideline-record,tideline-log,tideline-store-api,tideline-store,tideline-query,tideline-sync,tideline-files,tideline-server,tideline-client,tideline-cli</excludeArtifactIds>
             </configuration>
           </execution>
         </executions>

@@ -8,6 +8,7 @@
   <description>The shipped protocol, log and store on virtual time, network and disk.</description>
 
   <dependencies>
+    <dependency><groupId>tideline</groupId><artifactId>tideline-files</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tideline</groupId><artifactId>tideline-sync</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tideline</groupId><artifactId>tideline-query</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tideline</groupId><artifactId>tideline-testkit</artifactId><version>${project.version}</version></dependency>

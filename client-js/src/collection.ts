@@ -1,7 +1,8 @@
 import { conflictTags, fieldLosingUnseen, hasNull, showsOnlyPart, wouldReplaceUnseen } from "./conflicts.js";
 import { isMissing, isRefusal, NoAnswer, Refused } from "./errors.js";
 import { follow } from "./events.js";
-import { answerTo, type Http, paged, ranging, requireKnown, waiting, waitingToOpen } from "./http.js";
+import { FileField } from "./files.js";
+import { answerTo, type Http, type TicketUrl, paged, ranging, requireKnown, waiting, waitingToOpen } from "./http.js";
 import { queryAsJson, requireUnrounded } from "./json.js";
 import type { MatchOptions, Page, Path, Query, Selector } from "./query.js";
 import type { components, operations } from "./schema.js";
@@ -42,19 +43,26 @@ const LIVE_OPENING_MILLIS = 300_000;
 export class Collection<T extends object = Body> {
   readonly #http: Http;
   readonly #openStream: OpenStream;
+  readonly #ticketUrl: TicketUrl;
 
   constructor(
     http: Http,
     openStream: OpenStream,
+    ticketUrl: TicketUrl,
     readonly name: string,
   ) {
     this.#http = http;
     this.#openStream = openStream;
+    this.#ticketUrl = ticketUrl;
   }
 
   /** Undefined if this replica has no such record. One that is still restoring cannot know, and refuses with 503. */
   async get(id: string, options: ReadOptions = {}): Promise<(Stored<T> & { etag: string }) | undefined> {
     return (await this.#read(id, options))?.record;
+  }
+
+  file(id: string, field: keyof T & string): FileField {
+    return new FileField(this.#http, this.#ticketUrl, { collection: this.name, id, field });
   }
 
   /** The record, and the text that it was parsed from. */

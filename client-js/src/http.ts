@@ -1,4 +1,4 @@
-import createClient, { type Client } from "openapi-fetch";
+import createClient, { type Client, createQuerySerializer } from "openapi-fetch";
 import { failureOfFetch, NoAnswer, Refused } from "./errors.js";
 import type { paths } from "./schema.js";
 import type { PartialOptions, RangeOptions, ReadOptions, State } from "./types.js";
@@ -61,14 +61,29 @@ export async function answerTo<T>(
   // A proxy may have passed a write on before it failed, and its 404 or its empty 200 says nothing of any record.
   const state = response.headers.get("Tideline-State") as State | null;
   if (!state) throw new NoAnswer(`something else did, with HTTP ${response.status}`);
-  // A browser takes the end of a connection for the end of the headers. Every real answer has a body.
-  if (!(response.ok ? data : error)) throw new NoAnswer("the answer was cut short");
+  // A browser takes the end of a connection for the end of the headers. Every real answer has a body, unless
+  // it is an empty file, or says that a file has not changed.
+  const isEmptyFile = response.headers.get("Content-Length") === "0" && response.headers.has("ETag");
+  if (!(response.ok ? data || isEmptyFile : error || response.status === 304))
+    throw new NoAnswer("the answer was cut short");
   if (!response.ok) {
     const detail = (error as { detail?: string } | undefined)?.detail ?? `HTTP ${response.status}`;
     throw new Refused(response.status, detail, state);
   }
   return { data: data as T, response };
 }
+
+/** An address that needs no header, and works for one minute. */
+export type TicketUrl = (path: string, query: object | undefined, signal?: AbortSignal) => Promise<URL>;
+
+export const ticketUrls =
+  (http: Http, replicaUrl: string): TicketUrl =>
+  async (path, query, signal) => {
+    const { ticket } = (await answerTo(http.POST("/v1/tickets", { signal }), signal)).data;
+    const url = new URL(replicaUrl.replace(/\/$/, "") + path, globalThis.location?.href);
+    url.search = createQuerySerializer()({ ...query, ticket });
+    return url;
+  };
 
 /** Left out unless it is wanted, since older replicas refuse it. */
 export const allowing = ({ allowPartial }: PartialOptions) => ({ allow_partial: allowPartial || undefined });

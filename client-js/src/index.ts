@@ -1,6 +1,7 @@
 export type { Collection } from "./collection.js";
 export { choices } from "./conflicts.js";
 export { NoAnswer, NotSent, Refused } from "./errors.js";
+export type * from "./files.js";
 export type { Connection } from "./http.js";
 export type * from "./query.js";
 export type { components, paths } from "./schema.js";

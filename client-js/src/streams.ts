@@ -1,8 +1,7 @@
 // Answers that are read as they come. An event stream can be opened in two ways, which give the same bytes.
 
-import { createQuerySerializer } from "openapi-fetch";
 import { NoAnswer, Refused } from "./errors.js";
-import { answerTo, type Http } from "./http.js";
+import { answerTo, type Http, type TicketUrl } from "./http.js";
 import type { operations } from "./schema.js";
 
 /** A WebSocket cannot make its sender wait. So it is closed with this much unread, and reopened once that is read. */
@@ -23,13 +22,11 @@ export const overFetch =
 
 /** A browser allows six HTTP/1.1 connections to a host, over all its tabs, and does not count these among them. */
 export const overWebSocket =
-  (http: Http, replicaUrl: string): OpenStream =>
+  (ticketUrl: TicketUrl): OpenStream =>
   async ({ path, query }, signal) => {
-    const { ticket } = (await answerTo(http.POST("/v1/tickets", { signal }), signal)).data;
+    const url = await ticketUrl(path, query, signal);
     signal.throwIfAborted();
-    const url = new URL(replicaUrl.replace(/\/$/, "") + path, globalThis.location?.href);
     url.protocol = url.protocol.replace("http", "ws");
-    url.search = createQuerySerializer()({ ...query, ticket });
     return bytesOf(new WebSocket(url), signal);
   };
 

@@ -10,6 +10,8 @@ import {
   paged,
   ranging,
   requireKnown,
+  type TicketUrl,
+  ticketUrls,
   waiting,
   waitingToOpen,
 } from "./http.js";
@@ -57,18 +59,20 @@ export class Tideline {
   readonly users: Users;
   readonly #http: Http;
   readonly #openStream: OpenStream;
+  readonly #ticketUrl: TicketUrl;
 
   constructor(connection: Connection) {
     const { url, webSockets = "location" in globalThis } = connection;
     if (/[?#]/.test(url)) throw new RangeError(`A replica's URL has no "?" or "#": ${url}`);
     this.#http = connect(connection);
     this.users = new Users(this.#http);
-    this.#openStream = webSockets ? overWebSocket(this.#http, url) : overFetch(this.#http);
+    this.#ticketUrl = ticketUrls(this.#http, url);
+    this.#openStream = webSockets ? overWebSocket(this.#ticketUrl) : overFetch(this.#http);
   }
 
   collection<T extends object = Body>(name: string): Collection<T> {
     if ([".", ".."].includes(name)) throw new RangeError(`"${name}" is not a collection's name`);
-    return new Collection<T>(this.#http, this.#openStream, name);
+    return new Collection<T>(this.#http, this.#openStream, this.#ticketUrl, name);
   }
 
   /** Saves up to 10,000 writes in order, all or nothing on this replica. There is a tag for each. */

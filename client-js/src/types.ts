@@ -13,6 +13,9 @@ export type RoleRights = Schemas["RoleRights"];
 export type UserRole = Schemas["UserRole"];
 export type Token = Schemas["Token"];
 export type Me = Schemas["Me"];
+
+/** The value that stands for a file in a record. */
+export type FileReference = Schemas["FileReference"];
 export type Merge = Schemas["Merge"];
 export type Body = Schemas["Body"];
 export type LocatedRecord = Schemas["LocatedRecord"];

@@ -77,6 +77,10 @@ function everyCall(replica: Tideline): Promise<unknown>[] {
   const notes = replica.collection("notes");
   return [
     notes.get("1", read),
+    notes
+      .file("1", "photo")
+      .put(new Blob(), { ...keyed("file"), merge: "keep", resolves: ["a:1:1"], ifMatch: "e", ifNoneMatch: "*" }),
+    notes.file("1", "photo").get({ ...read, tag: "a:1:1", range: [1] }),
     notes.scan({ ...many, prefix: "a", after: "a" }).next(),
     notes.query(query, many),
     notes.count({}, match),
@@ -139,6 +143,8 @@ test("the client can send every call and option of the OpenAPI file", async (t) 
 
   const replica = new Tideline({ url: "http://127.0.0.1:1", fetch, webSockets: true });
   await Promise.all(everyCall(replica).map((call) => assert.rejects(call, { name: "Refused" })));
+
+  note(optionsIn("GET", new URL(await replica.collection("notes").file("1", "photo").url()), [], ""));
 
   const lacking = Object.values(api.paths)
     .flatMap((methods) => Object.values(methods).flatMap(optionsOf))

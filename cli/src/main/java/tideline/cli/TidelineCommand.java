@@ -28,6 +28,7 @@ import tideline.cli.data.AcceptLossCommand;
 import tideline.cli.data.BackupCommand;
 import tideline.cli.data.ConflictsCommand;
 import tideline.cli.data.ExportCommand;
+import tideline.cli.data.FileCommand;
 import tideline.cli.data.FleetCommand;
 import tideline.cli.data.GetCommand;
 import tideline.cli.data.ImportCommand;
@@ -84,6 +85,7 @@ public final class TidelineCommand {
             RoleCommand.class,
             ConflictsCommand.class,
             ImportCommand.class,
+            FileCommand.class,
             ExportCommand.class,
             MirrorCommand.class,
             BackupCommand.class,

@@ -13,6 +13,7 @@ import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.impl.io.HttpRequestExecutor;
 import org.apache.hc.core5.http.io.HttpClientConnection;
 import org.apache.hc.core5.http.io.HttpResponseInformationCallback;
@@ -50,6 +51,13 @@ final class CheckingExecutor extends HttpRequestExecutor {
     private final boolean isPinned;
 
     CheckingExecutor(Endpoint endpoint) {
+        // A replica may take a few seconds to refuse an upload, and its reason is lost if the bytes have begun to go.
+        super(
+                Http1Config.custom()
+                        .setWaitForContinueTimeout(Timeout.ofSeconds(15))
+                        .build(),
+                null,
+                null);
         revoked = new RevokedCertificates(endpoint);
         isPinned = endpoint.certificate() != null;
     }

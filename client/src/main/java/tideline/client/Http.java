@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
@@ -125,14 +126,51 @@ final class Http implements AutoCloseable {
     private Download stream(HttpUriRequestBase request, boolean marksEnd) {
         try {
             var context = HttpClientContext.create();
-            var entity = accepted(request, sendOnce(request, context)).getEntity();
-            // Whatever lost this connection has probably lost the idle ones too, and the next stream would wait on one.
-            var checked = new CheckedBody(
-                    entity.getContent(),
-                    executor,
-                    context.getSSLSession(),
-                    () -> pool.closeIdle(TimeValue.ZERO_MILLISECONDS));
-            return new Download(checked, marksEnd, endpoint, request);
+            return bodyOf(accepted(request, sendOnce(request, context)), marksEnd, request, context);
+        } catch (IOException e) {
+            throw new NoAnswer(endpoint, e);
+        }
+    }
+
+    private Download bodyOf(
+            ClassicHttpResponse response, boolean marksEnd, HttpUriRequestBase request, HttpClientContext context)
+            throws IOException {
+        // Whatever lost this connection has probably lost the idle ones too, and the next stream would wait on one.
+        var checked = new CheckedBody(
+                response.getEntity().getContent(),
+                executor,
+                context.getSSLSession(),
+                () -> pool.closeIdle(TimeValue.ZERO_MILLISECONDS));
+        return new Download(checked, marksEnd, endpoint, request);
+    }
+
+    Answer upload(Target target, Wait wait, Upload upload, @Nullable IdempotencyKey key) {
+        var request = request("PUT", target, wait);
+        request.setConfig(RequestConfig.copy(request.getConfig())
+                .setExpectContinueEnabled(true)
+                .build());
+        if (upload.ifMatch() != null) {
+            request.setHeader("If-Match", upload.ifMatch());
+        }
+        if (upload.ifNoneMatch() != null) {
+            request.setHeader("If-None-Match", upload.ifNoneMatch());
+        }
+        request.setEntity(new UploadEntity(upload, request));
+        return exchange(request, key);
+    }
+
+    FileField.Content download(Target target, Wait wait, Map<String, String> headers) {
+        var request = request("GET", target, wait);
+        headers.forEach(request::setHeader);
+        try {
+            var context = HttpClientContext.create();
+            ClassicHttpResponse response = accepted(request, sendOnce(request, context));
+            return new FileField.Content(
+                    bodyOf(response, false, request, context),
+                    response.getEntity().getContentLength(),
+                    response.getCode() == 206,
+                    response.getEntity().getContentType(),
+                    Objects.requireNonNull(entityTagOf(response)));
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }
@@ -247,11 +285,15 @@ final class Http implements AutoCloseable {
         }
         // The library takes the end of a connection for the end of the headers, and then of a body with no length.
         HttpEntity body = response.getEntity();
+        if (response.getCode() == 304) {
+            response.close();
+            throw new Refused(304, "the file has not changed");
+        }
         if (body == null || !(body.isChunked() || body.getContentLength() >= 0)) {
             request.cancel();
             throw noAnswer("the answer was cut short, or does not say where it ends");
         }
-        if (response.getCode() != 200 && response.getCode() != 202) {
+        if (response.getCode() != 200 && response.getCode() != 202 && response.getCode() != 206) {
             Refused refused = refusal(response.getCode(), readAndClose(response));
             if (KeyedWrite.mayHaveBeenSaved(response)) {
                 throw noAnswer("it may have saved this key's first request. It now says: " + refused.getMessage());

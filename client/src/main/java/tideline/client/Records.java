@@ -51,6 +51,11 @@ public final class Records<T> {
         return reads.get(collection, id).map(this::typed);
     }
 
+    public FileField file(String id, String field) {
+        Target target = Target.of("records", collection, id, "files", field);
+        return new FileField(reads.http(), target, reads.condition(), Map.of(), replica.idempotencyKey());
+    }
+
     /** Fetches pages as the stream is read. Each page is of one instant; the whole scan is not. */
     public Stream<Stored<T>> scan(Range range) {
         return typed(reads.scan(collection, range));

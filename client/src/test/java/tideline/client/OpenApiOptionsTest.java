@@ -49,6 +49,10 @@ class OpenApiOptionsTest {
         Records<Json> notes = replica.records("notes", Json.class);
         Query query = Query.ALL.ascending("a").only(List.of("a")).following("b").orAnyConflict();
         Edit edit = Edit.patch("notes", "1", Map.of()).keepingNull(List.of("a")).resolving(List.of(new Tag("a:1:1")));
+        FileField photo = replica.withIdempotencyKey("k", Instant.now())
+                .records("notes", Json.class)
+                .file("1", "photo");
+        Upload upload = Upload.of(new byte[0], "image/png").resolving(List.of(new Tag("a:1:1")));
         Users users = replica.withIdempotencyKey("k").users().through(second);
         return List.of(
                 () -> notes.get("1"),
@@ -80,6 +84,8 @@ class OpenApiOptionsTest {
                 () -> users.getRole("crew"),
                 () -> users.removeRole("crew"),
                 users::roles,
+                () -> photo.putThrough(upload.ifUnchanged("e").ifAbsent(), second),
+                () -> photo.writtenAs(new Tag("a:1:1")).from(1).open(),
                 replica::me,
                 replica::collections,
                 replica::indexes,

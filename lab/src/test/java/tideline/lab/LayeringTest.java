@@ -1,5 +1,8 @@
 package tideline.lab;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -23,12 +26,16 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tideline.store.work.StoreHost;
+import tideline.sync.extension.ExtensionPoint;
+import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.host.Loop;
 
 @AnalyzeClasses(packages = "tideline", importOptions = ImportOption.DoNotIncludeTests.class)
 class LayeringTest {
-    private static final String[] SIMULATED = {"tideline.clock..", "tideline.log..", "tideline.sync.."};
+    private static final String[] SIMULATED = {
+        "tideline.clock..", "tideline.log..", "tideline.sync..", "tideline.files.."
+    };
 
     /** Maven keeps the modules in order, but sees nothing inside one. */
     @ArchTest
@@ -103,7 +110,7 @@ class LayeringTest {
     @ArchTest
     static final ArchRule theProtocolIsHandedItsDiskAndNetwork = noClasses()
             .that()
-            .resideInAnyPackage("tideline.clock..", "tideline.sync..")
+            .resideInAnyPackage("tideline.clock..", "tideline.sync..", "tideline.files..")
             .should()
             .dependOnClassesThat()
             .resideInAnyPackage(
@@ -153,6 +160,15 @@ class LayeringTest {
             .callMethod(Loop.class, "offload", Lane.class, Supplier.class, Consumer.class)
             .orShould()
             .callMethod(Loop.class, "offload", Lane.class, Runnable.class);
+
+    @ArchTest
+    static final ArchRule filesKnowTheReplicaOnlyThroughItsExtension = noClasses()
+            .that()
+            .resideInAPackage("tideline.files..")
+            .should()
+            .dependOnClassesThat(resideInAPackage("tideline.sync..")
+                    .and(resideOutsideOfPackages("..sync.extension", "..sync.host", "..sync.model"))
+                    .or(belongToAnyOf(Environment.class, ExtensionPoint.class)));
 
     private static String fileOf(JavaClass type) {
         return type.getName().replaceFirst("\\$.*", "");

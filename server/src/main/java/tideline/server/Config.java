@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tideline.files.host.FileSettings;
 import tideline.record.range.Scope;
 import tideline.server.net.Address;
 import tideline.sync.model.ReplicaSettings;
@@ -24,7 +25,8 @@ public record Config(
         long logMaxBytes,
         Security security,
         @Nullable Path vmclock,
-        Scope scope) {
+        Scope scope,
+        FileSettings files) {
 
     public Config(
             ReplicaSettings replica,
@@ -34,19 +36,23 @@ public record Config(
             Duration logRetention,
             long logMaxBytes,
             Security security) {
-        this(replica, data, http, listen, logRetention, logMaxBytes, security, null, Scope.ALL);
+        this(replica, data, http, listen, logRetention, logMaxBytes, security, null, Scope.ALL, FileSettings.DEFAULT);
     }
 
     public Config withVmclock(@Nullable Path device) {
-        return new Config(replica, data, http, listen, logRetention, logMaxBytes, security, device, scope);
+        return new Config(replica, data, http, listen, logRetention, logMaxBytes, security, device, scope, files);
     }
 
     public Config withScope(Scope other) {
-        return new Config(replica, data, http, listen, logRetention, logMaxBytes, security, vmclock, other);
+        return new Config(replica, data, http, listen, logRetention, logMaxBytes, security, vmclock, other, files);
+    }
+
+    public Config withFiles(FileSettings other) {
+        return new Config(replica, data, http, listen, logRetention, logMaxBytes, security, vmclock, scope, other);
     }
 
     Config withListen(@Nullable Address other) {
-        return new Config(replica, data, http, other, logRetention, logMaxBytes, security, vmclock, scope);
+        return new Config(replica, data, http, other, logRetention, logMaxBytes, security, vmclock, scope, files);
     }
 
     public record CertificateFiles(Path chain, Path key) {}

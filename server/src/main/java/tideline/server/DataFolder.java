@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
+import tideline.files.content.FileFolder;
 import tideline.server.certs.RevocationFiles;
 import tideline.server.disk.DamageDate;
 import tideline.server.disk.DiskReserve;
@@ -43,7 +44,7 @@ import tideline.sync.host.DiskRoom;
  * revoked.copy-*       two copies of those, with room for more on a full disk
  * reserve              room for the next start, should the disk fill
  * restore-unfinished   empty; only while a backup is being restored here, or if that was cut short
- * log/  outbox/  store/
+ * log/  outbox/  store/  files/
  * indexes/             only if there are any; derived from the store, so it may be deleted while the replica is stopped
  * damage-found         only after damage: when a start last found some
  * salvage/             only after damage: what was set aside
@@ -156,6 +157,15 @@ public final class DataFolder implements Closeable {
         return path.resolve("log");
     }
 
+    public Path files() {
+        return path.resolve("files");
+    }
+
+    /** Makes it if it is not there. */
+    public FileFolder openFiles() {
+        return new FileFolder(new FileDisk(files()), name -> new FileDisk(files().resolve(name)));
+    }
+
     public Path outbox() {
         return path.resolve("outbox");
     }
@@ -202,6 +212,7 @@ public final class DataFolder implements Closeable {
                 store(),
                 log(),
                 outbox(),
+                files(),
                 path.resolve(FolderIdentity.FILE),
                 path.resolve(FolderIdentity.COPY),
                 path.resolve(RESTORE_UNFINISHED),

@@ -24,6 +24,9 @@ import tideline.base.budget.Limit;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.files.FileService;
+import tideline.files.content.FileFolder;
+import tideline.files.host.FileEnvironment;
 import tideline.log.LogDamagedException;
 import tideline.log.UnknownFormatException;
 import tideline.query.index.QueryEngine;
@@ -32,6 +35,7 @@ import tideline.server.api.admin.BackupCall;
 import tideline.server.api.admin.Metrics;
 import tideline.server.api.auth.CrossOrigin;
 import tideline.server.api.auth.UserDirectory;
+import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.records.OwedByCopies;
@@ -92,6 +96,7 @@ public final class Server implements AutoCloseable {
     private final StoredReplica stored;
     private final TableEnds tableEnds;
     private final Replica replica;
+    private final FileService files;
     private final Lineage lineage;
     private final DiskBudget disk;
     private final BlockingReplica blockingReplica;
@@ -159,22 +164,26 @@ public final class Server implements AutoCloseable {
         tableEnds = new TableEnds(folder.store());
         // Once the store has closed, and so has made its last table.
         resources.add((AutoCloseable) tableEnds::review);
-        stored = resources.add(StoredReplica.open(
-                config,
-                folder,
-                new Host(
-                        loop,
-                        new ProcessorUse(),
-                        vmClock,
-                        HeapShare.heapBytes(),
-                        links,
-                        guard.revocations(),
-                        guard::signatures,
-                        random,
-                        this::onEvent)));
+        var host = new Host(
+                loop,
+                new ProcessorUse(),
+                vmClock,
+                HeapShare.heapBytes(),
+                links,
+                guard.revocations(),
+                guard::signatures,
+                random,
+                this::onEvent);
+        stored = resources.add(StoredReplica.open(config, folder, host));
         replica = stored.replica();
         lineage = stored.storage().lineage();
         blockingReplica = new BlockingReplica(replica, loop, stored.storage(), disk);
+        FileFolder fileFolder = folder.openFiles();
+        files = replica.extendWith(facts -> new FileService(
+                new FileEnvironment(config.files(), config.replica(), facts, host, stored.storage()),
+                fileFolder,
+                DiskShare.keptFreeByFiles(config.data().toFile().getTotalSpace())));
+        var blockingFiles = new BlockingFiles(blockingReplica, files, fileFolder);
         if (config.replica().role() == Role.TRAIN) {
             resources.add(HeapTrimmer.start(() ->
                     Set.of(ReplicaState.CATCHING_UP, ReplicaState.RESTORING).contains(replica.state())));
@@ -192,6 +201,7 @@ public final class Server implements AutoCloseable {
         // Bodies do not give way, since they are writes themselves.
         disk.register(answers);
         disk.register(stored.store()::dropPreparedSnapshots);
+        disk.register(blockingFiles::giveWay);
         disk.register(tableEnds::giveWay);
         disk.register(blockingReplica::canMakeRoom);
         owed = new OwedByCopies(folder.owedByCopies(), folder.importedOriginals(), stored.store(), lineage);
@@ -200,12 +210,13 @@ public final class Server implements AutoCloseable {
                 config.replica().name(),
                 config.replica().role(),
                 blockingReplica,
+                blockingFiles,
                 queries,
                 feedEpochs,
                 new PutsWhileRestoring(folder.putsWhileRestoring(), replica::restoringSpell),
                 guard::tokens,
                 new UserDirectory(stored.store(), () -> replica.state() == ReplicaState.RESTORING, replica::noteDamage),
-                new BackupCall(blockingReplica, guard::revocationsToBackUp),
+                new BackupCall(blockingReplica, blockingFiles, guard::revocationsToBackUp),
                 new Metrics(this::vitals),
                 answers);
         http = clients.serveWith(
@@ -291,13 +302,18 @@ public final class Server implements AutoCloseable {
             return;
         }
         var handedOver = new CompletableFuture<Boolean>();
-        loop.execute(() -> replica.handOver(handedOver::complete));
+        loop.execute(() -> {
+            long untilMillis = loop.nowMillis() + Replica.HANDOVER_MILLIS;
+            files.beginStop();
+            replica.handOver(hasWrites ->
+                    files.awaitHandOver(untilMillis, hasFiles -> handedOver.complete(hasWrites && hasFiles)));
+        });
         if (handedOver
                 .completeOnTimeout(false, Replica.HANDOVER_MILLIS + GRACE.toMillis(), TimeUnit.MILLISECONDS)
                 .join()) {
             LOG.info("handed over: another disk has every write that this one holds");
         } else {
-            LOG.warn("not handed over: this disk may have the only copy of some writes, so do not wipe it");
+            LOG.warn("not handed over: this disk may have the only copy of some writes or files, so do not wipe it");
         }
     }
 

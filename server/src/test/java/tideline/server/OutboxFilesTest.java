@@ -97,8 +97,10 @@ class OutboxFilesTest {
                                 List.of(),
                                 new byte[0],
                                 0,
-                                Scope.ALL),
+                                Scope.ALL,
+                                false),
                         source,
+                        null,
                         parcel -> parcel,
                         backup);
             }
@@ -155,10 +157,11 @@ class OutboxFilesTest {
                         List.of(),
                         new byte[0],
                         0,
-                        Scope.ALL);
+                        Scope.ALL,
+                        false);
                 assertThrows(
                         OutboxUnreadableException.class,
-                        () -> BackupWriter.write(header, source, parcel -> parcel, new ByteArrayOutputStream()));
+                        () -> BackupWriter.write(header, source, null, parcel -> parcel, new ByteArrayOutputStream()));
             }
         }
     }

@@ -59,13 +59,17 @@ public final class SimulateCommand implements Callable<Integer> {
 
     @Option(
             names = "--scopes",
-            description = "Give most trains a scope. It may be combined with --revocations, --damage or --store.")
+            description =
+                    "Give most trains a scope. It may be combined with --revocations, --damage, --files or --store.")
     boolean hasScopes;
 
     @Option(
             names = "--wider",
             description = "Add to each seed one of the faults that still find open bugs, so some seeds fail.")
     boolean addsWiderFaults;
+
+    @Option(names = "--files", description = "Also upload, read and remove files, and let their copies rot.")
+    boolean hasFiles;
 
     @Option(names = "--messages", description = "In a single seed's story, show every message too.")
     boolean showsMessages;
@@ -128,6 +132,9 @@ public final class SimulateCommand implements Callable<Integer> {
     private Simulation simulation() {
         if (runsStore) {
             return hasScopes ? Simulation.SCOPES_AND_STORE : Simulation.STORE;
+        }
+        if (hasFiles) {
+            return hasScopes ? Simulation.SCOPES_AND_FILES : Simulation.FILES;
         }
         if (addsWiderFaults) {
             return Simulation.WIDER;

@@ -24,6 +24,11 @@ public enum DiskShare {
         this.keepFreeBytes = keepFreeBytes;
     }
 
+    /** Files are not derived data, and have no share. But they leave this much of a disk free, so that records go on. */
+    public static long keptFreeByFiles(long diskBytes) {
+        return Math.min(1L << 30, diskBytes / 20);
+    }
+
     /** The most that it may hold, on a disk of this size. */
     public long bytesOf(long diskBytes) {
         return Math.min(capBytes, diskBytes / 100 * percent);

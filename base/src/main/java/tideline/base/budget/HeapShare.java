@@ -28,10 +28,13 @@ public enum HeapShare {
     EDITS(70),
 
     /** The lists of the values that one commit replaces. */
-    REPLACED(97),
+    REPLACED(75),
+
+    /** Chunks of files on their way, the list of cached files, and the marks of reclaiming. */
+    FILES(25),
 
     /** The head and the buffers of each HTTP connection, and the text of its query. */
-    CONNECTIONS(140),
+    CONNECTIONS(137),
 
     /** Bodies that are still arriving. They are apart from answers so that no reader can hold up a write. */
     BODY_SPOOLS(10),

@@ -67,6 +67,12 @@ public enum Limit {
     FEEDS(256, 503, "This replica serves %s change feeds at once. Try later."),
     LIVE_QUERIES(256, 503, "This replica serves %s live queries at once. Try later."),
     SYNCS(1_024, 503, "This replica serves %s syncs at once. Try later, or try another replica."),
+    UPLOADS(256, 503, "This replica takes %s files at once. Try again."),
+    COPYING_WRITE_BYTES(
+            256 << 10,
+            413,
+            "A user's write that copies a file from another record may have %s bytes. Patch that field by itself."),
+    REFERENCE_SEARCHES(32, 503, "This replica is checking %s writes that copy a file from another record. Try again."),
     WEBSOCKET_PINGS(10, 1008, "A WebSocket may send %s pings a second.");
 
     private final int max;

@@ -66,7 +66,9 @@ public final class BackupCommand extends DataCommand {
                 copiedBytes.addAndGet(bytes.length);
                 progress.advance(bytes.length);
             });
-            backup.readToEnd();
+            backup.readToEnd()
+                    .forEach(damaged -> System.err.println("warning: the replica's copy of the file " + damaged
+                            + " is damaged, so the backup has only part of it"));
             return backup.header().replica();
         }
     }

@@ -21,7 +21,7 @@ abstract class ReadCommand extends DataCommand {
     private @Nullable String waitFor;
 
     @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait. Default: 10s.")
-    private Duration timeout = Duration.ofSeconds(10);
+    Duration timeout = Duration.ofSeconds(10);
 
     @Option(
             names = "--within-scope",

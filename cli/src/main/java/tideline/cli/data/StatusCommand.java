@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -81,9 +82,12 @@ public final class StatusCommand extends DataCommand {
         if (!status.path("state").asText().equals("current")) {
             return Optional.of("it is " + status.path("state").asText());
         }
-        return agoMillis.isNumber() && agoMillis.asLong() <= waited.toMillis()
-                ? Optional.empty()
-                : Optional.of("this disk may have the only copy of some writes");
+        if (agoMillis.isNumber() && agoMillis.asLong() <= waited.toMillis()) {
+            return Optional.empty();
+        }
+        boolean hasFilesAtRisk = Stream.of("unsent_files", "damaged_files", "underreplicated_files")
+                .anyMatch(count -> status.path(count).asLong() > 0);
+        return Optional.of("this disk may have the only copy of some writes" + (hasFilesAtRisk ? " or files" : ""));
     }
 
     private void show(JsonNode status) throws IOException {

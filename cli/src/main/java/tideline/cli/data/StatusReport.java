@@ -56,6 +56,19 @@ final class StatusReport {
             lines.add(
                     line("parked", writes(number(status, "parked_writes")) + " saved, and waiting for earlier writes"));
         }
+        for (String kind : List.of("unsent", "kept", "cached")) {
+            if (number(status, kind + "_files") > 0) {
+                lines.add(line(
+                        kind + " files",
+                        HumanText.count(number(status, kind + "_files")) + ", "
+                                + HumanText.bytes(number(status, kind + "_file_bytes"))));
+            }
+        }
+        if (number(status, "damaged_files") > 0) {
+            lines.add(line(
+                    "damaged",
+                    HumanText.count(number(status, "damaged_files")) + " of its files, until a peer supplies them"));
+        }
         lines.add(line(
                 "received",
                 traffic(status.path("received")) + ", compacted " + number(status.path("received"), "compacted")));

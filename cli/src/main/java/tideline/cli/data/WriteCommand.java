@@ -5,16 +5,13 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.base.text.UserText;
 import tideline.client.Edit;
 import tideline.client.Json;
 import tideline.client.Saved;
-import tideline.client.Tag;
 import tideline.client.Tideline;
 
 /** The commands that make one write and print its tag. */
@@ -26,20 +23,8 @@ public abstract sealed class WriteCommand extends DataCommand {
     @Parameters(index = "1", paramLabel = "ID")
     String id = "";
 
-    @Option(
-            names = "--merge",
-            paramLabel = "keep|latest",
-            description = "Whether a concurrent value survives as a conflict, or the newest hides it. Default: keep.")
-    private Edit.Merge merge = Edit.Merge.KEEP;
-
-    @Option(names = "--resolves", paramLabel = "TAG", split = ",", description = "Conflicting values to settle.")
-    private List<String> resolves = List.of();
-
-    @Option(names = "--if-match", paramLabel = "ETAG", description = "Only if the record is as `get` showed it.")
-    private @Nullable String ifMatch;
-
-    @Option(names = "--if-none-match", description = "Only if there is no such record.")
-    private boolean ifAbsent;
+    @Mixin
+    private final EditOptions options = new EditOptions();
 
     @Mixin
     private final PeerOption peer = new PeerOption();
@@ -52,24 +37,12 @@ public abstract sealed class WriteCommand extends DataCommand {
     @Override
     final ExitCode run(Tideline connected) throws IOException {
         Tideline replica = partial.applyTo(connected);
-        var batch = List.of(withCondition(edit())
-                .merging(merge)
-                .resolving(resolves.stream().map(Tag::new).toList()));
+        var batch = List.of(options.applyTo(edit()));
         Saved saved = peer.timeout() instanceof Duration timeout
                 ? replica.writeThrough(batch, timeout)
                 : replica.write(batch);
         printSaved(Map.of("tag", saved.last()), saved.last().text());
         return peer.outcomeOf(saved);
-    }
-
-    private Edit withCondition(Edit edit) {
-        if (ifMatch == null) {
-            return ifAbsent ? edit.ifAbsent() : edit;
-        }
-        if (ifAbsent) {
-            throw new IllegalArgumentException("give --if-match or --if-none-match, not both");
-        }
-        return edit.ifUnchanged(ifMatch);
     }
 
     private static Json parse(String body) throws IOException {

@@ -82,8 +82,9 @@ public final class VerifyCommand implements Callable<Integer> {
                 progress.advance(bytes.length);
             });
             scope = backup.header().scope();
-            backup.readToEnd();
-            return List.of();
+            return backup.readToEnd().stream()
+                    .map(file -> "the file " + file + " was already damaged when it was saved")
+                    .toList();
         } catch (BackupReader.Unsound damage) {
             return List.of(String.valueOf(damage.getMessage()));
         }

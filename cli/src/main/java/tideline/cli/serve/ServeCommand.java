@@ -18,6 +18,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import tideline.base.ReleaseVersion;
+import tideline.files.host.FileSettings;
+import tideline.record.range.RangeSet;
 import tideline.record.range.Scope;
 import tideline.server.Config;
 import tideline.server.Server;
@@ -207,6 +209,31 @@ public final class ServeCommand implements Callable<Integer> {
     @Nullable
     String reclaimAfter;
 
+    @Option(
+            names = "--file-copies",
+            paramLabel = "N",
+            description = "How many depots keep each file; at least 2, and the same on all (default: 3).")
+    int fileCopies = FileSettings.DEFAULT.copies();
+
+    @Option(
+            names = "--file-cache",
+            paramLabel = "SIZE",
+            description = "What a train holds of the files that depots keep (default: 5G).")
+    String fileCache = "5G";
+
+    @Option(
+            names = "--prefetch-files",
+            split = ",",
+            paramLabel = "RANGE",
+            description = "Records whose files a train fetches ahead, such as defects/D020..D039; repeatable.")
+    List<String> prefetchFiles = new ArrayList<>();
+
+    @Option(
+            names = "--file-grace",
+            paramLabel = "TIME",
+            description = "How long a file outlives its last reference; at least 10s (default: 30d).")
+    String fileGrace = "30d";
+
     /**
      * Keeps strangers off the links, and lets a stolen train be revoked, a gain that has no figure. With its sockets
      * it took 14 of a depot's 91 CPU-seconds in a storm. Off because it needs certificates, which a trial on loopback
@@ -365,7 +392,8 @@ public final class ServeCommand implements Callable<Integer> {
                 new Config.Security(
                         tls, httpTls, tokens, insecure, allowedHosts, allowedOrigins, isolated, httpCertificate()),
                 vmclock == null && Files.exists(Path.of(USUAL_VMCLOCK)) ? Path.of(USUAL_VMCLOCK) : vmclock,
-                scope());
+                scope(),
+                fileSettings());
     }
 
     private Scope scope() {
@@ -389,6 +417,24 @@ public final class ServeCommand implements Callable<Integer> {
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command.commandLine(), "--scope: " + e.getMessage(), e);
         }
+    }
+
+    private FileSettings fileSettings() {
+        if (fileCopies < FileSettings.SAFE_COPIES) {
+            throw new ParameterException(
+                    command.commandLine(), "--file-copies must be at least 2, or one lost disk would lose files");
+        }
+        if (!prefetchFiles.isEmpty() && role == Role.DEPOT) {
+            throw new ParameterException(
+                    command.commandLine(), "--prefetch-files is for trains; depots take --file-copies");
+        }
+        return new FileSettings(
+                fileCopies,
+                parse("--file-cache", fileCache, Units::bytes),
+                prefetchFiles.stream()
+                        .map(text -> parse("--prefetch-files", text, range -> RangeSet.parse(List.of(range))))
+                        .reduce(RangeSet.NONE, RangeSet::union),
+                period("--file-grace", fileGrace).toMillis());
     }
 
     private ReplicaSettings settings(@Nullable Address address) {

@@ -6,6 +6,7 @@ import tideline.lab.bench.catchup.FlappingBench;
 import tideline.lab.bench.catchup.GapsBench;
 import tideline.lab.bench.catchup.SnapshotBench;
 import tideline.lab.bench.catchup.WeekendBench;
+import tideline.lab.bench.files.FilesBench;
 import tideline.lab.bench.handshake.RestartsBench;
 import tideline.lab.bench.handshake.VerdictsBench;
 import tideline.lab.bench.mirror.PostgresBench;
@@ -29,6 +30,7 @@ import tideline.lab.prepare.HistoryCommand;
         description = "Measures real replicas, with fsync and TLS. Each benchmark checks the data, shows progress on"
                 + " stderr, and prints its figures as one line of JSON.",
         subcommands = {
+            FilesBench.class,
             SyncBench.class,
             PostgresBench.class,
             CatchUpBench.class,

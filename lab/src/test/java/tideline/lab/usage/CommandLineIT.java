@@ -2,17 +2,23 @@ package tideline.lab.usage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayInputStream;
 import java.io.File;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
@@ -26,6 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tideline.cli.TidelineCommand;
 import tideline.client.Edit;
 import tideline.client.Endpoint;
+import tideline.client.FileField;
+import tideline.client.FileReference;
 import tideline.client.Json;
 import tideline.client.Query;
 import tideline.client.Range;
@@ -33,6 +41,7 @@ import tideline.client.Records;
 import tideline.client.Stored;
 import tideline.client.Tideline;
 import tideline.client.TidelineException;
+import tideline.client.Upload;
 import tideline.lab.fleet.Ports;
 import tideline.lab.fleet.ReplicaSpec;
 
@@ -340,6 +349,56 @@ class CommandLineIT {
         try (Tideline stranger = Tideline.connect(Endpoint.at(depot.url()))) {
             var failure = assertThrows(TidelineException.NoAnswer.class, stranger::status);
             assertTrue(failure.getMessage().contains("ca.pem with --ca"), failure.getMessage());
+        }
+    }
+
+    @Test
+    void aFileIsSavedWithItsTypeAndFetchedWhole() throws Exception {
+        byte[] bytes = new byte[3_000_000];
+        new Random(1).nextBytes(bytes);
+        String photo = Files.write(folder.resolve("crack.jpg"), bytes).toString();
+        Path copy = folder.resolve("copy.jpg");
+
+        assertTrue(tideline("file", "put", "photos", "é/1", "crack", photo, "--json")
+                .out()
+                .contains("image/jpeg"));
+        assertEquals(
+                6,
+                tideline("file", "put", "photos", "é/1", "crack", photo, "--if-none-match")
+                        .exitCode());
+        assertEquals(
+                0,
+                tideline("file", "get", "photos", "é/1", "crack", copy.toString())
+                        .exitCode());
+        assertArrayEquals(bytes, Files.readAllBytes(copy));
+        assertEquals(3, tideline("file", "get", "photos", "é/1", "other").exitCode());
+        assertTrue(tideline("file", "put", "photos", "2", "crack", photo, "--token=" + GuardedDepot.READ_TOKEN)
+                .err()
+                .contains("write access"));
+    }
+
+    @Test
+    void theJavaClientReadsPartsAndSavesNothingOfAnUploadWhoseSourceFails() throws Exception {
+        FileField trace = client.records("photos", Json.class).file("3", "trace");
+        FileReference saved =
+                trace.put(Upload.of("0123456789".getBytes(UTF_8), "text/plain")).file();
+        InputStream closed = InputStream.nullInputStream();
+        closed.close();
+        Upload failing = Upload.of(
+                () -> new SequenceInputStream(new ByteArrayInputStream(new byte[200_000]), closed), -1, "text/plain");
+
+        assertThrows(UncheckedIOException.class, () -> trace.put(failing));
+        for (int realSize : List.of(1, 1 << 17)) {
+            Upload resized = Upload.of(() -> new ByteArrayInputStream(new byte[realSize]), 1 << 16, "text/plain");
+            assertThrows(UncheckedIOException.class, () -> trace.put(resized));
+        }
+        try (var part =
+                trace.between(2, 4).ifStill('"' + saved.hash() + '"').open().orElseThrow()) {
+            assertEquals("234", new String(part.bytes().readAllBytes(), UTF_8));
+            assertEquals(
+                    304,
+                    assertThrows(TidelineException.Refused.class, trace.ifNoLonger(part.etag())::open)
+                            .status());
         }
     }
 

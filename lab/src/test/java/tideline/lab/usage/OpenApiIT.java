@@ -71,6 +71,8 @@ class OpenApiIT {
 
     @Test
     void everyOperationAnswersAsDescribed() throws Exception {
+        Operation upload = api.operation("putFile");
+        call(200, upload, depot + pathTo(upload, "D1"), NO_HEADERS);
         for (Operation operation : api.operations()) {
             makeUserAndRole(depot, NO_HEADERS);
             String path = operation.method().equals("get") ? pathTo(operation, "D1") : pathTo(operation, "D2");
@@ -172,6 +174,7 @@ class OpenApiIT {
                 .path()
                 .replace("{collection}", "defects")
                 .replace("{id}", id)
+                .replace("{field}", "photo")
                 .replace("{token}", "0123456789abcdef")
                 .replace("{name}", "by-line");
     }

@@ -31,6 +31,7 @@ import tideline.server.api.auth.Authorisation;
 import tideline.server.api.auth.Identification;
 import tideline.server.api.auth.Tokens;
 import tideline.server.api.auth.UserDirectory;
+import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.ReadScheduler;
@@ -38,6 +39,8 @@ import tideline.server.api.call.Route;
 import tideline.server.api.call.ScopeCheck;
 import tideline.server.api.feeds.ChangeFeeds;
 import tideline.server.api.feeds.FeedEpochs;
+import tideline.server.api.files.FileReads;
+import tideline.server.api.files.FileWrites;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.ScopeHeader;
 import tideline.server.api.json.StateHeader;
@@ -48,6 +51,7 @@ import tideline.server.api.records.PreconditionCost;
 import tideline.server.api.records.PutsWhileRestoring;
 import tideline.server.api.records.RecordReads;
 import tideline.server.api.records.RecordWrites;
+import tideline.server.api.records.ReferenceRights;
 import tideline.server.api.records.RepeatedWrites;
 import tideline.server.api.records.WriteRights;
 import tideline.server.api.users.UserReads;
@@ -86,6 +90,7 @@ public final class HttpApi implements Handler {
             String name,
             Role role,
             BlockingReplica replica,
+            BlockingFiles files,
             QueryEngine engine,
             FeedEpochs feedEpochs,
             PutsWhileRestoring ownPuts,
@@ -104,11 +109,19 @@ public final class HttpApi implements Handler {
         var queries = new QueryCalls(replica, reads, engine, scheduler);
         this.repeats = new RepeatedWrites(replica);
         var rights = new WriteRights(replica, role);
-        var writes =
-                new RecordWrites(replica, repeats, rights, new PreconditionCost(store, scheduler), ownPuts, metrics);
+        var writes = new RecordWrites(
+                replica,
+                repeats,
+                rights,
+                new ReferenceRights(replica, scheduler),
+                new PreconditionCost(store, scheduler),
+                ownPuts,
+                metrics);
         var indexes = new IndexCalls(engine, writes);
         var changeFeeds = new ChangeFeeds(replica, name, replica::confirmed, feedEpochs, spools);
-        var statusCalls = new StatusCalls(replica, metrics);
+        var statusCalls = new StatusCalls(replica, files, metrics);
+        var fileReads = new FileReads(files, reads, replica.storage().lineage());
+        var fileWrites = new FileWrites(replica, files, writes);
         var fleetCalls = new FleetCalls(replica);
         var userReads = new UserReads(reads, scheduler);
         var userWrites = new UserWrites(replica, rights, writes);
@@ -119,6 +132,8 @@ public final class HttpApi implements Handler {
                 Route.of("PATCH /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PATCH, call)),
                 Route.of("POST /v1/records/*/*?merge&resolves&" + WAIT, WRITE, writes::update),
                 Route.of("DELETE /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.DELETE, call)),
+                Route.of("GET /v1/records/*/*/files/*?tag&ticket&" + WAIT, READ, fileReads::get),
+                Route.of("PUT /v1/records/*/*/files/*?merge&resolves&" + WAIT, WRITE, fileWrites::put),
                 Route.of("POST /v1/batch?merge&" + WAIT, WRITE, writes::batch),
                 Route.of("GET /v1/records/*?prefix&after&limit&" + WITHIN, READ, reads::scan),
                 Route.of("GET /v1/export?scope&" + WITHIN, READ, reads::export),

@@ -22,6 +22,7 @@ import tideline.sync.commit.IdempotencyRecord;
  * @param signedMaps a train's file of them, by which it can prove other writers' writes; or empty
  * @param featureLevel the highest that the replica knew its fleet to have reached
  * @param scope the records that its snapshot has
+ * @param hasFiles whether files follow the snapshot
  */
 public record BackupHeader(
         String replica,
@@ -33,18 +34,21 @@ public record BackupHeader(
         List<IdempotencyRecord> idempotencyRecords,
         byte[] signedMaps,
         int featureLevel,
-        Scope scope) {
+        Scope scope,
+        boolean hasFiles) {
     private static final int VERSION = 3;
 
     /** Of the releases that had no outbox. */
     private static final int WITHOUT_PARCELS = 2;
+
+    private static final int WITH_FILES = 4;
 
     /** Of a scoped replica. A release that knows no scopes must refuse it, or it would restore a part as the whole. */
     private static final int WITH_SCOPE = 5;
 
     byte[] toBytes() {
         ByteWriter out = new ByteWriter()
-                .oneByte(!scope.isAll() ? WITH_SCOPE : hasParcels ? VERSION : WITHOUT_PARCELS)
+                .oneByte(!scope.isAll() ? WITH_SCOPE : hasFiles ? WITH_FILES : hasParcels ? VERSION : WITHOUT_PARCELS)
                 .string(replica)
                 .signedLong(takenMillis)
                 .sized(metadata);
@@ -54,13 +58,14 @@ public record BackupHeader(
                 .values(2, idempotencyRecords, (idempotencyRecord, to) -> to.sized(idempotencyRecord.toBytes()))
                 .bytes(3, signedMaps)
                 .number(4, featureLevel)
-                .values(5, scope.isAll() ? List.<Scope>of() : List.of(scope), Scope::writeTo);
+                .values(5, scope.isAll() ? List.<Scope>of() : List.of(scope), Scope::writeTo)
+                .flag(6, hasFiles);
         return out.toBytes();
     }
 
     static BackupHeader readFrom(ByteReader in) {
         int version = in.oneByte();
-        if (version != VERSION && version != WITHOUT_PARCELS && version != WITH_SCOPE) {
+        if (version < WITHOUT_PARCELS || version > WITH_SCOPE) {
             throw new UnknownFormatException("the backup", version, WITH_SCOPE);
         }
         String replica = Clock.readWriter(in);
@@ -79,6 +84,7 @@ public record BackupHeader(
                         2, Integer.MAX_VALUE, idempotencyRecord -> IdempotencyRecord.parse(idempotencyRecord.sized())),
                 fields.bytes(3),
                 (int) fields.numberUpTo(4, Integer.MAX_VALUE),
-                fields.values(5, 1, Scope::readFrom).stream().findFirst().orElse(Scope.ALL));
+                fields.values(5, 1, Scope::readFrom).stream().findFirst().orElse(Scope.ALL),
+                fields.flag(6));
     }
 }

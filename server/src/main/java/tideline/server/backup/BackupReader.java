@@ -3,10 +3,13 @@ package tideline.server.backup;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.clock.ClockMap;
+import tideline.files.content.FileFolder;
+import tideline.files.content.FileId;
 import tideline.log.outbox.Parcel;
 
 /** Reads what a {@link BackupWriter} wrote. */
@@ -53,7 +56,16 @@ public final class BackupReader {
         return chunk.length == 0 ? null : chunk;
     }
 
-    /** Once the chunks have been read. Null after the last. */
+    /**
+     * Once the chunks have been read. Returns the files that lack some of their bytes.
+     *
+     * @param folder where to restore the files, or null only to check them
+     */
+    public List<FileId> readFiles(@Nullable FileFolder folder) throws IOException {
+        return header.hasFiles() ? BackedUpFiles.read(this, folder) : List.of();
+    }
+
+    /** Once the files have been read. Null after the last. */
     public @Nullable Parcel nextParcel() throws IOException {
         byte[] bytes = header.hasParcels() ? nextChunk() : null;
         if (bytes == null) {
@@ -64,13 +76,15 @@ public final class BackupReader {
         return parcel;
     }
 
-    /** Checks the rest, from the first chunk on. */
-    public void readToEnd() throws IOException {
+    /** Checks the rest, from the first chunk on. Returns what {@link #readFiles} does. */
+    public List<FileId> readToEnd() throws IOException {
         while (nextChunk() != null) {}
+        List<FileId> damaged = readFiles(null);
         while (nextParcel() != null) {}
+        return damaged;
     }
 
-    private byte[] part() throws IOException {
+    byte[] part() throws IOException {
         ByteReader prefix = new ByteReader(exactly(2 * Integer.BYTES));
         int length = prefix.fixedInt();
         if (length >= 0 && length <= MOST_PART_BYTES) {

@@ -6,16 +6,18 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.ClockMap;
 import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
+import tideline.server.api.call.BlockingFiles;
 import tideline.store.api.SnapshotChunk;
 
 /**
  * A backup is a full snapshot, the same that an empty replica would be sent, so it does not depend on how the store
  * lays out its files. After the magic come parts, each {@code length:4 checksum:4 bytes}: the header, the snapshot's
- * chunks, an empty one, the outbox's parcels, and another empty one. A parcel's needs are changes from the previous
+ * chunks, an empty one, any {@link BackedUpFiles}, the outbox's parcels, and another empty one. A parcel's needs are changes from the previous
  * parcel's, or the header's map. Each checksum covers all the parts so far, so none can be lost or moved unseen.
  */
 public final class BackupWriter {
@@ -30,8 +32,16 @@ public final class BackupWriter {
         this.out = out;
     }
 
-    /** @param sign is given each parcel as it will go */
-    public static void write(BackupHeader header, BackupSource source, UnaryOperator<Parcel> sign, OutputStream out)
+    /**
+     * @param files null unless the header says that they follow
+     * @param sign is given each parcel as it will go
+     */
+    public static void write(
+            BackupHeader header,
+            BackupSource source,
+            @Nullable BlockingFiles files,
+            UnaryOperator<Parcel> sign,
+            OutputStream out)
             throws IOException {
         var writer = new BackupWriter(out);
         out.write(MAGIC);
@@ -40,6 +50,9 @@ public final class BackupWriter {
             writer.part(chunk);
         }
         writer.part(new byte[0]);
+        if (files != null) {
+            BackedUpFiles.write(files, writer);
+        }
         writer.parcels(source.outbox(), source.outboxEnd(), header.map(), sign);
         writer.part(new byte[0]);
     }
@@ -58,7 +71,7 @@ public final class BackupWriter {
         }
     }
 
-    private void part(byte[] bytes) throws IOException {
+    void part(byte[] bytes) throws IOException {
         checksum.update(bytes);
         out.write(new ByteWriter()
                 .fixedInt(bytes.length)

@@ -25,7 +25,7 @@ final class CertificateSignatures implements Signatures {
 
     private static final int MOST_REMEMBERED = 1_024;
 
-    private record Member(Signer signer, PublicKey key) {}
+    private record Member(Signer signer, PublicKey key, String label) {}
 
     private final Signer self;
     private final byte[] certificate;
@@ -60,6 +60,11 @@ final class CertificateSignatures implements Signatures {
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("a key that could sign when it was read no longer can", e);
         }
+    }
+
+    @Override
+    public String labelOf(byte[] certificate) {
+        return memberOf(certificate).orElseThrow().label();
     }
 
     @Override
@@ -106,7 +111,8 @@ final class CertificateSignatures implements Signatures {
             var theirs = (X509Certificate)
                     CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(encoded));
             return authorities.stream().anyMatch(authority -> PeerTrust.hasSigned(authority, theirs))
-                    ? Optional.of(new Member(Credentials.holderOf(theirs), theirs.getPublicKey()))
+                    ? Optional.of(new Member(
+                            Credentials.holderOf(theirs), theirs.getPublicKey(), RevocationStore.labelOf(theirs)))
                     : Optional.empty();
         } catch (CertificateException _) {
             return Optional.empty();

@@ -35,6 +35,7 @@ public final class Request {
     private final BlockingChannel wire;
     private final HeldPermits permits;
     private final BodyBudget budget;
+    private int heldBodyBytes;
     private Progress progress;
     private long lagNanos;
     private boolean isPublic;
@@ -125,15 +126,8 @@ public final class Request {
 
     /** Reads the whole body, waiting for memory if need be. A body over the limit is refused with this advice. */
     public byte[] body(int maxBytes, String advice) throws IOException {
-        HeadChecks.requireWholePlainBody(head);
-        long declared = HttpUtil.getContentLength(head, 0L);
-        if (declared > maxBytes) {
-            throw Problem.tooLarge(advice);
-        }
-        if (progress == Progress.AWAITING_INVITATION) {
-            wire.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
-            progress = Progress.COMING;
-        }
+        long declared = declaredBytes(maxBytes, advice);
+        invite();
         try (var spool = new ByteSpool(budget.arriving())) {
             byte[] unspooled = {};
             int size = 0;
@@ -148,6 +142,7 @@ public final class Request {
             if (mostBytes > ByteSpool.FREE_BYTES) {
                 permits.acquire(budget.heap(), Math.min(mostBytes, budget.heapLimitBytes()));
             }
+            heldBodyBytes = mostBytes;
             ByteBuffer body = ByteBuffer.allocate(mostBytes);
             while (spool.poll() instanceof byte[] piece) {
                 body.put(piece);
@@ -158,6 +153,27 @@ public final class Request {
             }
             return body.hasRemaining() ? Arrays.copyOf(body.array(), body.position()) : body.array();
         }
+    }
+
+    /** What {@link #body} took of the heap. */
+    public int heldBodyBytes() {
+        return heldBodyBytes;
+    }
+
+    /** The body's length, or 0 if it comes in chunks. A body over the limit is refused with this advice. */
+    public long declaredBytes(long maxBytes, String advice) {
+        HeadChecks.requireWholePlainBody(head);
+        long declared = HttpUtil.getContentLength(head, 0L);
+        if (declared > maxBytes) {
+            throw Problem.tooLarge(advice);
+        }
+        return declared;
+    }
+
+    /** For a body that is not held in memory, of which so many bytes may remain. Null after the last piece. */
+    public byte @Nullable [] nextPiece(long maxBytes, String advice) throws IOException {
+        invite();
+        return progress == Progress.COMING ? next(maxBytes, advice) : null;
     }
 
     /** Gives the body's memory back to the budget. */
@@ -193,7 +209,14 @@ public final class Request {
         }
     }
 
-    private byte[] next(int maxBytes, String advice) throws IOException {
+    private void invite() throws IOException {
+        if (progress == Progress.AWAITING_INVITATION) {
+            wire.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            progress = Progress.COMING;
+        }
+    }
+
+    private byte[] next(long maxBytes, String advice) throws IOException {
         byte[] piece = next();
         if (piece.length > maxBytes) {
             throw Problem.tooLarge(advice);

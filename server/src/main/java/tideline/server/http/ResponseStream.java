@@ -17,7 +17,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Date;
 
-/** Sends one response: a short one whole and with its length, a long or flushed one in chunks. */
+/** Sends one response: a short one whole and with its length, a long or flushed one in chunks unless it states its length. */
 final class ResponseStream extends OutputStream {
     private static final int CHUNK_BYTES = ByteSpool.PIECE_BYTES;
 
@@ -59,11 +59,11 @@ final class ResponseStream extends OutputStream {
     public void flush() throws IOException {
         if (!started) {
             started = true;
-            if (chunked) {
-                response.headers().set("Transfer-Encoding", HttpHeaderValues.CHUNKED);
-            } else {
+            if (!chunked) {
                 response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
                 wire.resetUnlessFinished();
+            } else if (!response.headers().contains(HttpHeaderNames.CONTENT_LENGTH)) {
+                response.headers().set("Transfer-Encoding", HttpHeaderValues.CHUNKED);
             }
             wire.send(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status(), datedHeaders()));
         }

@@ -77,6 +77,7 @@ public final class Restore {
             while (backup.nextChunk() instanceof byte[] chunk) {
                 installer.add(chunk);
             }
+            backup.readFiles(folder.openFiles());
             log.saveLineage();
             installer.install(backup.header().map());
             log.raise(backup.header().map());

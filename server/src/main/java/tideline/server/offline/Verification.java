@@ -13,6 +13,9 @@ import tideline.base.disk.ReadRefusedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.files.content.CopyKind;
+import tideline.files.content.FileChunks;
+import tideline.files.content.FileFolder;
 import tideline.log.LineageCopy;
 import tideline.log.LogDamagedException;
 import tideline.log.LogInspection;
@@ -57,6 +60,9 @@ public record Verification(long loggedWrites, long storedRecords, Scope scope, L
             compare(log.extent().oldest(), store.map(), lineage, problems);
         }
         inspectOutbox(folder, lineage, problems);
+        if (Files.isDirectory(folder.files())) {
+            inspectFiles(folder.openFiles(), problems);
+        }
         if (folder.isIdentityInDoubt()) {
             problems.add("replica.properties differs from its copy");
         }
@@ -78,6 +84,15 @@ public record Verification(long loggedWrites, long storedRecords, Scope scope, L
             problems.add(part.getFileName() + "/ is missing");
         }
         return !isMissing;
+    }
+
+    private static void inspectFiles(FileFolder files, List<String> problems) {
+        files.copies().filter(copy -> copy.kind() != CopyKind.PARTIAL).forEach(copy -> {
+            int last = copy.id().lastChunk();
+            if (FileChunks.soundAmong(files.top(), copy, 0, last).cardinality() <= last) {
+                problems.add("files/" + copy.path() + " is damaged, and will be repaired if a peer has the file");
+            }
+        });
     }
 
     private static void inspectOutbox(DataFolder folder, Lineage lineage, List<String> problems) {

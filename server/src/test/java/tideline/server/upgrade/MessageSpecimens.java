@@ -22,6 +22,7 @@ import tideline.sync.wire.Answer;
 import tideline.sync.wire.Codec;
 import tideline.sync.wire.CreditMessage;
 import tideline.sync.wire.DeltaCost;
+import tideline.sync.wire.ExtensionMessage;
 import tideline.sync.wire.GatherMessage;
 import tideline.sync.wire.HealthMessage;
 import tideline.sync.wire.IdempotencyRecordMessage;
@@ -159,7 +160,9 @@ final class MessageSpecimens {
             new NameMessage.NameChecked(new Listing("a", List.of(), 2), List.of("depot-2")),
             new StateMessage.ShareMoved(ClockMap.of(List.of(new Tag(2, 301)))),
             new StateMessage.DepotsSought(List.of("depot-2")),
-            new StateMessage.DepotFound("depot-2"));
+            new StateMessage.DepotFound("depot-2"),
+            new ParcelMessage.Stranded(true),
+            new ExtensionMessage(1, new byte[] {2}));
 
     private MessageSpecimens() {}
 

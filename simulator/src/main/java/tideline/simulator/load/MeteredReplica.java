@@ -200,6 +200,11 @@ final class MeteredReplica implements Processors, Signatures {
     }
 
     @Override
+    public String labelOf(byte[] certificate) {
+        return "";
+    }
+
+    @Override
     public boolean isFromAuthority(byte[] certificate) {
         return true;
     }

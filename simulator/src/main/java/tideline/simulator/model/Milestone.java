@@ -45,6 +45,9 @@ public enum Milestone {
     POWER_CUT_MID_WRITE,
     FAILED_SYNC,
     WRITE_REFUSED,
+    /** A replica gave up its copy of a file, because enough depots keep it. */
+    FILE_HANDED_OVER,
+    FILE_RECLAIMED,
 
     // These need scoped trains.
     /** A depot lacked writes that a scoped train's slices covered. */

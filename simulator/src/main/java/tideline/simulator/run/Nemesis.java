@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.DiskImage;
@@ -327,7 +328,10 @@ final class Nemesis {
     }
 
     private Runnable slowLane(Machine victim) {
-        Lane lane = pick(List.of(Lane.values()));
+        Lane lane = pick(Stream.of(Lane.values())
+                .filter(each -> each != Lane.FILES
+                        || victim.fileFolder().copies().findAny().isPresent())
+                .toList());
         victim.slowDown(lane, 1 + anyLengthMillis() / 4);
         return () -> victim.slowDown(lane, 0);
     }

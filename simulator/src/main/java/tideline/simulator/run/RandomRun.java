@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tideline.log.LogLimits;
+import tideline.record.range.Scope;
 import tideline.simulator.world.Fleet;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
@@ -49,6 +50,7 @@ final class RandomRun {
 
     private final @Nullable WiderFault wider;
     private final boolean hasScopes;
+    private @Nullable FileTraffic files;
 
     private RandomRun(Fleet fleet, @Nullable WiderFault wider, boolean hasScopes) {
         this.hasScopes = hasScopes;
@@ -90,10 +92,22 @@ final class RandomRun {
         return fleet;
     }
 
+    static Fleet runWithFiles(Fleet fleet, boolean hasScopes) {
+        var run = new RandomRun(fleet, null, hasScopes);
+        var files = new FileTraffic(fleet);
+        run.files = files;
+        run.run(false, fleet.random().nextInt(5) == 0);
+        files.finish();
+        return fleet;
+    }
+
     private void run(boolean revokes, boolean damages) {
         buildFleet();
         fleet.foundAt(fleet.at("depot-1"));
         fleet.auditFreshness();
+        if (files != null) {
+            files.prepare();
+        }
         if (isCrowded) {
             beginWithAStorm();
         } else if (random.nextInt(6) == 0) {
@@ -104,6 +118,8 @@ final class RandomRun {
                 .filter(fault -> fault == Fault.TUNNEL || fault == Fault.RESET_CONNECTION || random.nextInt(5) < 2)
                 // Across a revocation, an old copy of a disk may rightly take its own writes for a thief's claim.
                 .filter(fault -> !revokes || (fault != Fault.RESTORE_DISK && fault != Fault.CLONE_DISK))
+                // Questions about files go to a name, so two live copies of a replica would each miss some.
+                .filter(fault -> files == null || fault != Fault.CLONE_DISK)
                 .collect(Collectors.toCollection(ArrayList::new));
         if (damages) {
             faults.addAll(Collections.nCopies(1 + faults.size() / 5, Fault.DAMAGE_LOG));
@@ -120,6 +136,9 @@ final class RandomRun {
         nemesis.strikeAtRandom(oneOf(500, 2_000, 6_000));
         if (random.nextBoolean()) {
             nemesis.lieInWait();
+        }
+        if (files != null) {
+            files.runUntilStopOf(nemesis);
         }
         new FaultsUnderLoad(fleet).run(nemesis);
     }
@@ -216,13 +235,17 @@ final class RandomRun {
             String[] itsDepots = preferred.toArray(String[]::new);
             describe(
                     isScoped
-                            ? fleet.addScopedTrain("train-" + train, RandomScopes.any(random), itsDepots)
+                            ? fleet.addScopedTrain("train-" + train, anyScope(), itsDepots)
                             : fleet.addTrain("train-" + train, itsDepots));
         }
         if (hasScopes && depots.size() == 1) {
             // Only a full replica can be the second copy of a depot's writes.
             describe(fleet.addTrain("train-" + (trains + 1), depots.getFirst()));
         }
+    }
+
+    private Scope anyScope() {
+        return files == null ? RandomScopes.any(random) : FileTraffic.widen(RandomScopes.any(random));
     }
 
     private static List<String> peersOf(int depot, List<String> depots, Topology topology) {

@@ -22,6 +22,10 @@ public enum Simulation {
     SCOPES_AND_DAMAGE(200),
     /** The first three kinds of run, each with a {@link WiderFault} added. */
     WIDER(200),
+    /** The same fleets, whose clients also upload, read and remove files. */
+    FILES(200),
+    SCOPES_AND_FILES(200),
+
     /** The shipped store as well. It needs a process to itself, in which the store's thresholds are shrunken. */
     STORE(1_000),
     SCOPES_AND_STORE(1_000);
@@ -62,6 +66,8 @@ public enum Simulation {
             case SCOPES_AND_REVOCATIONS -> RandomRun.runWithScopes(fleet, true, false);
             case SCOPES_AND_DAMAGE -> RandomRun.runWithScopes(fleet, false, true);
             case WIDER -> RandomRun.runWithWiderFault(fleet);
+            case FILES -> RandomRun.runWithFiles(fleet, false);
+            case SCOPES_AND_FILES -> RandomRun.runWithFiles(fleet, true);
             case STORE -> StoreRun.run(fleet, false);
             case SCOPES_AND_STORE -> StoreRun.run(fleet, true);
         };
@@ -76,6 +82,10 @@ public enum Simulation {
     }
 
     private boolean shouldReach(Milestone milestone) {
+        boolean isOfFiles = milestone == Milestone.FILE_HANDED_OVER || milestone == Milestone.FILE_RECLAIMED;
+        if (isOfFiles || this == FILES || this == SCOPES_AND_FILES) {
+            return isOfFiles && (this == FILES || this == SCOPES_AND_FILES);
+        }
         if (milestone.needsScopes() || WITH_SCOPES.contains(this)) {
             return this == SCOPES
                     ? milestone.needsScopes()
@@ -98,6 +108,8 @@ public enum Simulation {
             case SCOPES_AND_REVOCATIONS -> "bin/tideline simulate --scopes --revocations";
             case SCOPES_AND_DAMAGE -> "bin/tideline simulate --scopes --damage";
             case WIDER -> "bin/tideline simulate --wider";
+            case FILES -> "bin/tideline simulate --files";
+            case SCOPES_AND_FILES -> "bin/tideline simulate --scopes --files";
             case STORE -> "bin/tideline simulate --store";
             case SCOPES_AND_STORE -> "bin/tideline simulate --scopes --store";
         };

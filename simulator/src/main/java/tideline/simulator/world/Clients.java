@@ -39,6 +39,7 @@ public final class Clients {
     private final Fleet fleet;
     private final Ledger ledger;
     private final RandomGenerator random;
+    private final FileClients files;
     private final Set<Field> refused = new HashSet<>();
     private final List<SimulatedProcess> awaited = new ArrayList<>();
     private List<String> fieldNames = List.of("a", "b", "c");
@@ -56,6 +57,11 @@ public final class Clients {
         this.fleet = fleet;
         this.ledger = fleet.ledger();
         this.random = fleet.random();
+        this.files = new FileClients(fleet);
+    }
+
+    public FileClients files() {
+        return files;
     }
 
     public void use(int records, int longestValue) {
@@ -194,7 +200,7 @@ public final class Clients {
     }
 
     /** The API refuses a {@code keep} edit outside the scope if it would need the record, and the client then asks for {@code latest}. */
-    private static Edit allowedAt(Machine machine, Edit edit) {
+    public static Edit allowedAt(Machine machine, Edit edit) {
         boolean isRefused = !machine.scope().contains(edit.key())
                 && (edit.op() == Op.DELETE
                         || edit.fields().stream().anyMatch(field -> field.json() == null)

@@ -1,12 +1,17 @@
 package tideline.simulator.world;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tideline.base.disk.Disk;
 import tideline.clock.Lineage;
+import tideline.files.content.CopyKind;
+import tideline.files.content.CopyName;
+import tideline.files.content.FileFolder;
 import tideline.log.Log;
 import tideline.log.SalvagedLog;
 import tideline.log.outbox.Outbox;
@@ -32,6 +37,8 @@ public record DiskImage(
         MemoryDisk disk, StoreImage store, List<MemoryDisk> setAside, WriteSet held, boolean neverRestored) {
     /** Begins the names of the outbox's files. */
     public static final String OUTBOX = "outbox/";
+
+    private static final String FILES = "files/";
 
     private static final int ZEROED_BYTES = 16;
 
@@ -69,12 +76,28 @@ public record DiskImage(
         }
         SignedMapFile.restore(
                 image.outboxFolder(), proofs.signedMaps(process.store().applied()));
+        source.fileFolder()
+                .copies()
+                .filter(copy -> copy.kind().isWhole())
+                .forEach(copy -> image.disk.replace(
+                        FILES + new CopyName(copy.id(), CopyKind.UNSENT).path(),
+                        Objects.requireNonNull(source.fileFolder().top().readAll(copy.path()))));
         RestoredLevel.leaveIn(image.disk, FeatureLevel.reached(process.outbox().root()));
         return image;
     }
 
     public Disk outboxFolder() {
         return new Subfolder(disk, OUTBOX);
+    }
+
+    /** @param wrap is given its top */
+    FileFolder fileFolder(UnaryOperator<Disk> wrap) {
+        Disk top = wrap.apply(new Subfolder(disk, FILES));
+        return new FileFolder(top, name -> new Subfolder(top, name + "/"));
+    }
+
+    void rot(CopyName copy, long offset) {
+        disk.flipBit(FILES + copy.path(), offset);
     }
 
     static void deleteOutbox(MemoryDisk disk) {
@@ -137,7 +160,7 @@ public record DiskImage(
         damage.accept(damaged);
         MemoryDisk successor = damaged.copy();
         for (String name : damaged.list()) {
-            (name.startsWith(OUTBOX) ? damaged : successor).delete(name);
+            (name.startsWith(OUTBOX) || name.startsWith(FILES) ? damaged : successor).delete(name);
         }
         successor.syncFolder();
         if (MetadataFile.load(damaged) instanceof ReplicaMetadata metadata) {

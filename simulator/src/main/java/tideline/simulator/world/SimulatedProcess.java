@@ -6,6 +6,9 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.Lineage;
+import tideline.files.FileService;
+import tideline.files.content.FileFolder;
+import tideline.files.host.FileEnvironment;
 import tideline.log.Log;
 import tideline.log.SalvagedLog;
 import tideline.log.outbox.Outbox;
@@ -45,6 +48,7 @@ public final class SimulatedProcess {
     private @Nullable StorageAudit storageAudit;
     private @Nullable OutboxAudit outboxAudit;
     private @Nullable Replica replica;
+    private @Nullable FileService files;
     private WriteSet saved = WriteSet.EMPTY;
     private WriteSet uploaded = WriteSet.EMPTY;
     private boolean ended;
@@ -92,11 +96,17 @@ public final class SimulatedProcess {
         List<SalvagedLog> salvage =
                 atStart.setAside().stream().map(SalvagedLog::new).toList();
 
-        replica = Replica.open(
-                machine.settings(), host, new Storage(atStart.disk(), lineage, log, outbox, store, salvage));
+        var storage = new Storage(atStart.disk(), lineage, log, outbox, store, salvage);
+        replica = Replica.open(machine.settings(), host, storage);
         storageAudit.check();
         fleet.ledger().requireWithin(held(), store.shown().writes(), "saved writes are not shown after a restart");
         store.startIndexes(log);
+        FileAudit fileAudit = fleet.clients().files().audit();
+        fileAudit.add(machine);
+        FileFolder folder =
+                atStart.fileFolder(top -> new AuditedFileFolder(top, id -> fileAudit.checkGivingUp(machine, id)));
+        files = replica.extendWith(facts -> new FileService(
+                new FileEnvironment(machine.fileSettings(), machine.settings(), facts, host, storage), folder, 0));
         replica.start();
         return true;
     }
@@ -198,6 +208,10 @@ public final class SimulatedProcess {
 
     Replica replica() {
         return Objects.requireNonNull(replica);
+    }
+
+    FileService files() {
+        return Objects.requireNonNull(files);
     }
 
     private int countSavedDepots() {

@@ -27,6 +27,12 @@ record SimulatedSignatures(Signer self, int authority, Runnable onVerify) implem
         return new Signature(certificate, hashOf(certificate, statement));
     }
 
+    /** A simulated signature does not say which of its holder's keys made it, so it never counts as revoked. */
+    @Override
+    public String labelOf(byte[] certificate) {
+        return "";
+    }
+
     @Override
     public boolean isFromAuthority(byte[] certificate) {
         return certificate.length > 0 && certificate[0] == authority;

@@ -50,6 +50,12 @@ class RandomRunTest {
                         .failures());
     }
 
+    @Test
+    void everyFileIsKeptAndReclaimedUnderRandomFaults() {
+        SeedBatch seeds = passing(Simulation.FILES, 1, isCi() ? 30 : 10);
+        assertEquals(List.of(), Simulation.FILES.missedBy(seeds.milestones()));
+    }
+
     @EnabledIf("isCi")
     @ParameterizedTest
     @CsvSource({"PROTOCOL, 50", "REVOCATIONS, 20", "DAMAGE, 30"})

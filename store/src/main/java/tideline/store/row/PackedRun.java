@@ -3,6 +3,7 @@ package tideline.store.row;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.BloomFilter;
 import tideline.record.merge.PackedEntries;
 
 /**

@@ -2,6 +2,7 @@ package tideline.store.row;
 
 import java.util.Arrays;
 import tideline.base.budget.Thresholds;
+import tideline.base.bytes.BloomFilter;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Words;
 import tideline.record.merge.PackedEntries;

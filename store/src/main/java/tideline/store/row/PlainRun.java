@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.BloomFilter;
 import tideline.record.entry.EntrySource;
 
 /**

@@ -3,6 +3,7 @@ package tideline.store.row;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.BloomFilter;
 import tideline.base.bytes.ByteWriter;
 import tideline.record.range.Scope;
 

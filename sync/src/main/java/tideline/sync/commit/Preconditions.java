@@ -6,9 +6,7 @@ import java.util.List;
 import java.util.Map;
 import tideline.clock.Tag;
 import tideline.record.Edit;
-import tideline.record.EntityTag;
 import tideline.record.Key;
-import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Precondition;
 import tideline.store.api.View;
@@ -98,12 +96,6 @@ final class Preconditions {
     }
 
     private static boolean holdsIn(View view, Edit edit) {
-        return switch (edit.precondition()) {
-            case Precondition.None _ -> true;
-            case Precondition.Absent _ -> view.get(edit.key()) == null;
-            case Precondition.Present _ -> view.get(edit.key()) != null;
-            case Precondition.Unchanged(var entityTags) ->
-                view.get(edit.key()) instanceof Merged record && entityTags.contains(EntityTag.of(record));
-        };
+        return Precondition.holds(edit.precondition(), () -> view.get(edit.key()));
     }
 }

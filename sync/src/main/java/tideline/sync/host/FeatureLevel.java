@@ -24,8 +24,11 @@ public final class FeatureLevel {
     /** Writes may have the parts of counters and sets. */
     public static final int COUNTERS = 4;
 
+    /** Clients may upload files, since every member keeps them and answers for them. */
+    public static final int FILES = 5;
+
     /** The highest that this release supports. */
-    public static final int HIGHEST = COUNTERS;
+    public static final int HIGHEST = FILES;
 
     public static final String KEY = "feature-level";
 

@@ -13,7 +13,9 @@ public enum Lane {
     /** Large reads and checks for deltas and snapshots. */
     BULK(false),
     /** Reads the records of local writes that are too heavy for a commit to wait for. */
-    DRAFT(true);
+    DRAFT(true),
+    /** Reads, checks and stores the chunks of files. */
+    FILES(true);
 
     private final boolean serial;
 

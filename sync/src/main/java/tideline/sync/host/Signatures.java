@@ -26,6 +26,9 @@ public interface Signatures {
 
     Signature sign(byte[] statement);
 
+    /** The name by which {@link Revocations} knows the certificate of a signature that has been verified. */
+    String labelOf(byte[] certificate);
+
     /** Whether an authority that the fleet has at present issued this certificate. */
     boolean isFromAuthority(byte[] certificate);
 

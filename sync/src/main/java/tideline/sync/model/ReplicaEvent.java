@@ -99,6 +99,8 @@ public sealed interface ReplicaEvent {
     /** One copy of a file lacked something that the other had. A crash in the middle of a commit does that too. */
     record OutboxRepaired(String file) implements ReplicaEvent {}
 
+    record FileDamaged(String file) implements ReplicaEvent {}
+
     /** @param rewritten false if there was no room to */
     record LineageDamaged(boolean rewritten) implements ReplicaEvent {}
 
@@ -178,6 +180,8 @@ public sealed interface ReplicaEvent {
                                 repaired
                                         ? "is repaired"
                                         : "peers that lack those writes will get a snapshot; check the disk");
+            case FileDamaged(var file) ->
+                "the file %s is damaged, and will be repaired from a peer; check the disk".formatted(file);
             case Salvaged() -> "every write of the damaged log is back";
             case ParcelsRescued(var freed, var reissued, var left) ->
                 "of the parked writes, %d go on without what they followed, %d have lost their tags, and %d of other writers still wait"

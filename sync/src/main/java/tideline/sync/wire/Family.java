@@ -19,6 +19,7 @@ public record Family(char letter, Class<? extends Tagged> type, Reader reader) {
             // One line for each family.
             new Family('T', TrustMessage.class, TrustMessage::read),
             new Family('C', CreditMessage.class, CreditMessage::read),
+            new Family('X', ExtensionMessage.class, ExtensionMessage::read),
             new Family('G', GatherMessage.class, GatherMessage::read),
             new Family('H', HealthMessage.class, HealthMessage::read),
             new Family('N', NameMessage.class, NameMessage::read),

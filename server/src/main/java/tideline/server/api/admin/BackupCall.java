@@ -8,6 +8,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.backup.BackupHeader;
@@ -22,12 +23,14 @@ import tideline.sync.trust.BackupProofs;
 /** Streams a backup of one instant, while reads and writes go on. */
 public final class BackupCall {
     private final BlockingReplica replica;
+    private final BlockingFiles files;
     private final Supplier<List<byte[]>> revocations;
 
     /** A backup reads far ahead of its client, on threads of its own, so there is memory for only one at a time. */
     private final Semaphore running = new Semaphore(1, true);
 
-    public BackupCall(BlockingReplica replica, Supplier<List<byte[]>> revocations) {
+    public BackupCall(BlockingReplica replica, BlockingFiles files, Supplier<List<byte[]>> revocations) {
+        this.files = files;
         this.revocations = revocations;
         this.replica = replica;
     }
@@ -44,6 +47,8 @@ public final class BackupCall {
                 var idempotencyRecords =
                         replica.idempotencyRecords().readThoseOf(new CausalContext(storage.lineage(), source.writes()));
                 BackupProofs proofs = replica.backupProofs();
+                // After the snapshot, since a file is stored before its reference.
+                boolean hasFiles = !files.isEmpty();
                 BackupWriter.write(
                         new BackupHeader(
                                 name,
@@ -55,8 +60,10 @@ public final class BackupCall {
                                 idempotencyRecords,
                                 proofs.signedMaps(map),
                                 FeatureLevel.reached(storage.outbox().root()),
-                                storage.store().scope()),
+                                storage.store().scope(),
+                                hasFiles),
                         source,
+                        hasFiles ? files : null,
                         proofs::toBackUp,
                         out);
             }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.ReleaseVersion;
+import tideline.files.FileStatus;
 import tideline.server.http.Response;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaHealth;
@@ -75,6 +76,7 @@ public final class Metrics {
     Response render(
             ReplicaStatus status,
             ScopeStatus scope,
+            FileStatus files,
             @Nullable FleetView fleet,
             Map<String, ReplicaHealth> fleetHealth,
             long usableBytes) {
@@ -84,6 +86,7 @@ public final class Metrics {
         out.gauge("scope_changing", "1 until it holds all of the ranges that it wants.", scope.isChanging() ? 1 : 0);
         out.gauge("disk_usable_bytes", "Room left on the data folder's disk.", usableBytes);
         scrub(status.scrub(), out);
+        files(files, out);
         traffic(status, out);
         if (status.uplink() instanceof ReplicaStatus.Uplink uplink) {
             uplink(uplink, out);
@@ -97,6 +100,16 @@ public final class Metrics {
 
         process(out);
         return out.toResponse();
+    }
+
+    private static void files(FileStatus files, Scrape out) {
+        out.gauge("unsent_files", "Files uploaded here that are not yet on two depots.", files.unsentFiles());
+        out.gauge("unsent_file_bytes", "Size of the unsent files.", files.unsentFileBytes());
+        out.gauge("kept_files", "Files that this depot keeps for the fleet.", files.keptFiles());
+        out.gauge("kept_file_bytes", "Size of the kept files.", files.keptFileBytes());
+        out.gauge("cached_file_bytes", "Size of the files that may be deleted here.", files.cachedFileBytes());
+        out.gauge("damaged_files", "Files with a bad chunk that no peer has replaced.", files.damagedFiles());
+        out.gauge("underreplicated_files", "Kept files that another keeper may lack.", files.underreplicatedFiles());
     }
 
     private static void health(ReplicaStatus status, Scrape out) {

@@ -5,6 +5,8 @@ import java.io.IOException;
 import tideline.base.ReleaseVersion;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.files.FileStatus;
+import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.StateHeader;
@@ -15,15 +17,17 @@ import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 
 /** The calls in which a replica tells of itself. */
-public record StatusCalls(BlockingReplica replica, Metrics metrics) {
+public record StatusCalls(BlockingReplica replica, BlockingFiles files, Metrics metrics) {
     public Response status() throws IOException {
         ReplicaStatus status = replica.status();
+        FileStatus ofFiles = files.status();
         Metrics.Vitals vitals = metrics.vitals();
         Response answer = JsonOutput.object(200, json -> {
             JsonOutput.writeMembers(json, status);
             json.writeObjectFieldStart("scope");
             JsonOutput.writeMembers(json, ScopeStatus.of(replica.storage().store()));
             json.writeEndObject();
+            JsonOutput.writeMembers(json, ofFiles);
             json.writeStringField("version", ReleaseVersion.CURRENT);
             json.writeStringField("network_warning", vitals.networkWarning());
             json.writeNumberField("revoked_certificates", vitals.revokedCertificates());
@@ -61,6 +65,7 @@ public record StatusCalls(BlockingReplica replica, Metrics metrics) {
         return metrics.render(
                 replica.status(),
                 ScopeStatus.of(replica.storage().store()),
+                files.status(),
                 replica.fleetView().orElse(null),
                 replica.fleetHealth(),
                 replica.storage().disk().usableBytes());

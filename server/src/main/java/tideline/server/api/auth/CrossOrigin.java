@@ -20,7 +20,14 @@ public record CrossOrigin(Handler api, AllowedOrigins allowed) implements Handle
     private static final String PREFLIGHT_SECONDS = "7200";
 
     private static final String EXPOSED_HEADERS = String.join(
-            ", ", "ETag", "Retry-After", StateHeader.NAME, KeysKeptHeader.NAME, DiskIdHeader.NAME, ScopeHeader.NAME);
+            ", ",
+            "ETag",
+            "Retry-After",
+            "Content-Range",
+            StateHeader.NAME,
+            KeysKeptHeader.NAME,
+            DiskIdHeader.NAME,
+            ScopeHeader.NAME);
 
     @Override
     public Response handle(Request request) throws IOException {

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -219,7 +220,7 @@ public final class BlockingReplica {
     }
 
     /** @param watch is given what to run once the condition holds, and returns what cancels that */
-    private boolean awaitCondition(UnaryOperator<Runnable> watch, Duration timeout, BooleanSupplier givesUp)
+    boolean awaitCondition(UnaryOperator<Runnable> watch, Duration timeout, BooleanSupplier givesUp)
             throws IOException {
         var met = new CompletableFuture<Boolean>();
         var cancel = new CompletableFuture<Runnable>();
@@ -241,7 +242,14 @@ public final class BlockingReplica {
         return await(met);
     }
 
-    private <T> T ask(Supplier<T> question) throws IOException {
+    /** For work on the loop that gives its result later. */
+    <T> T call(Consumer<Consumer<T>> work) throws IOException {
+        var answer = new CompletableFuture<T>();
+        loop.execute(() -> work.accept(answer::complete));
+        return await(answer);
+    }
+
+    <T> T ask(Supplier<T> question) throws IOException {
         var answer = new CompletableFuture<T>();
         loop.execute(() -> answer.complete(question.get()));
         return await(answer);

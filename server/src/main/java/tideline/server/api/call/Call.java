@@ -49,7 +49,16 @@ public record Call(Request request, RequestTarget target, Authorisation authoris
         return key;
     }
 
-    /** The same for a write, so that it is refused before its body is read. */
+    /** For routes under /v1/records/{collection}/{id}/files. */
+    public String fieldInPath() {
+        String field = target.path().get(5);
+        if (field.isEmpty()) {
+            throw badRequest("The path must end with the name of a field.");
+        }
+        return field;
+    }
+
+    /** As {@link #readableKey}, for a write, so that it is refused before its body is read. */
     public Key writableKey() {
         Key key = InputChecks.writable(
                 InputChecks.key(target.path().get(2), target.path().get(3)));

@@ -34,7 +34,7 @@ public final class PartialAnswers {
         return refusal(replica, "so it may lack records. Wait until it is current, or ask another replica.");
     }
 
-    static Problem refusal(BlockingReplica replica, String consequence) {
+    public static Problem refusal(BlockingReplica replica, String consequence) {
         String waits = replica.waitingFor().stream()
                 .limit(MOST_WAITS)
                 .map(wait -> " Held up: " + wait.message() + ".")

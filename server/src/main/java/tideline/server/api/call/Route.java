@@ -1,6 +1,7 @@
 package tideline.server.api.call;
 
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.server.api.auth.Tokens.Access;
@@ -40,9 +41,9 @@ public record Route(String method, List<String> path, Access access, List<String
         return method.equals("GET") || access == Access.READ;
     }
 
-    /** Only a record has an ETag, and its calls check their conditions themselves. */
+    /** Only a record and its files have ETags, and their calls check their conditions themselves. */
     public boolean isOfOneRecord() {
-        return path.equals(ONE_RECORD);
+        return Collections.indexOfSubList(path, ONE_RECORD) == 0;
     }
 
     /** A ticket opens only the calls that list it. */

@@ -47,6 +47,10 @@ public final class ScopeCheck {
         }
     }
 
+    public RangeSet heldPartOf(RangeSet ranges) {
+        return ranges.intersect(scope.stored());
+    }
+
     public void require(RangeSet ranges) {
         if (!scope.stored().contains(ranges)) {
             throw refusal("all of those records", ASK_A_DEPOT);

@@ -17,7 +17,7 @@ import tideline.server.api.json.JsonInput;
 import tideline.server.http.Problem;
 
 /** Reads the body of one write. */
-final class BodyParser {
+public final class BodyParser {
     static final int MAX_BODY_BYTES = 1 << 20;
     static final String BODY_TOO_LARGE = "A write's body may be 1 MiB at most. Split it over several patches.";
 
@@ -61,7 +61,7 @@ final class BodyParser {
     }
 
     /** For the body of a client's put or patch. A salvaged line may have whatever its original had. */
-    static void requirePlain(Op op, List<Field> fields) {
+    public static void requirePlain(Op op, List<Field> fields) {
         for (Field field : fields) {
             if (PartName.isReserved(field.name())) {
                 throw badRequest("Rename the field " + quote(field.name())

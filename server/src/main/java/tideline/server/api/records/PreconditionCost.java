@@ -54,6 +54,16 @@ public final class PreconditionCost {
         }
     }
 
+    /** Whether the edit's precondition holds at this moment, which promises nothing about its commit. */
+    boolean holdsNow(Edit edit, Request request) throws IOException {
+        admit(List.of(edit), request);
+        try (View view = store.view()) {
+            return Precondition.holds(edit.precondition(), () -> view.get(edit.key()));
+        } finally {
+            release(request);
+        }
+    }
+
     void release(Request request) {
         request.release(heavy);
         request.release(underWay.places());

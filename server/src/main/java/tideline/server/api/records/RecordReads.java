@@ -9,6 +9,8 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import tideline.base.budget.Limit;
 import tideline.base.bytes.Checksums;
@@ -96,6 +98,23 @@ public final class RecordReads {
             }
         }
         return StateHeader.stamp(getLarge(key, state, put, call), state);
+    }
+
+    /** Finds something small in a record, or refuses as {@link #get} would. */
+    public <T> T inRecord(Key key, ReplicaState state, Call call, BiFunction<StoredRecord, Merged, T> find)
+            throws IOException {
+        try (View view = store.view()) {
+            if (view.find(key) instanceof RecordState entries && entries.bytes().length <= MAYBE_SMALL_BYTES) {
+                return find.apply(entries, shown(key, entries, state, OwnPut.NONE, call));
+            }
+        }
+        var found = new CompletableFuture<T>();
+        Reading reading = Reading.ofView((view, _) -> {
+            StoredRecord stored = view.find(key);
+            found.complete(find.apply(stored, shown(key, stored, state, OwnPut.NONE, call)));
+        });
+        scheduler.runById(reading, call.request(), OutputStream.nullOutputStream());
+        return found.join();
     }
 
     public Response scan(Call call) throws IOException {

@@ -39,6 +39,10 @@ import tideline.sync.model.WriteOutcome;
 
 /** The calls that change records. Each checks all of its input before it saves any. */
 public final class RecordWrites {
+    private interface Check {
+        void run() throws IOException;
+    }
+
     private final BlockingReplica replica;
     private final Lineage lineage;
     private final PreconditionCost preconditions;
@@ -46,11 +50,13 @@ public final class RecordWrites {
     private final Metrics metrics;
     private final RepeatedWrites repeats;
     private final WriteRights rights;
+    private final ReferenceRights references;
 
     public RecordWrites(
             BlockingReplica replica,
             RepeatedWrites repeats,
             WriteRights rights,
+            ReferenceRights references,
             PreconditionCost preconditions,
             PutsWhileRestoring ownPuts,
             Metrics metrics) {
@@ -58,6 +64,7 @@ public final class RecordWrites {
         this.replica = replica;
         this.repeats = repeats;
         this.rights = rights;
+        this.references = references;
         this.lineage = replica.storage().lineage();
         this.preconditions = preconditions;
         this.metrics = metrics;
@@ -102,6 +109,30 @@ public final class RecordWrites {
         });
     }
 
+    /** Spares a client the sending of a large body that is outside the scope, or whose condition has already failed. */
+    public void refuseEarly(Edit edit, Call call) throws IOException {
+        if (!repeats.mayBeCopy(call.request())) {
+            requireUploadInScope(edit, call);
+        }
+        if (isConditional(edit)
+                && replica.state() != ReplicaState.RESTORING
+                && !preconditions.holdsNow(edit, call.request())
+                // A copy of a saved request fails its own condition, and only its bytes show that it is a copy.
+                && !repeats.mayBeCopy(call.request())) {
+            throw preconditionFailed(edit);
+        }
+    }
+
+    /** For the reference to a file that the request has brought. The caller answers, and waits for a peer if the call asks. */
+    public Tag saveUpload(Edit edit, Call call) throws IOException {
+        List<Edit> edits = List.of(edit);
+        return save(edits, edits, call, () -> {
+                    requireUploadInScope(edit, call);
+                    references.noteUpload(edit);
+                })
+                .getFirst();
+    }
+
     public Response batch(Call call) throws IOException {
         Merge merge = InputChecks.merge(call.parameter("merge"));
         Duration peerTimeout = peerTimeout(call);
@@ -117,6 +148,10 @@ public final class RecordWrites {
             }
             json.writeEndArray();
         });
+    }
+
+    private static void requireUploadInScope(Edit edit, Call call) {
+        call.scope().require(edit.key(), "It takes files only for its own records. Send this to a depot.");
     }
 
     private List<Tag> saveBatch(Merge merge, Call call) throws IOException {
@@ -172,12 +207,19 @@ public final class RecordWrites {
     }
 
     private List<Tag> save(List<Edit> asked, List<Edit> edits, Call call) throws IOException {
+        return save(asked, edits, call, () -> references.require(edits, call));
+    }
+
+    /** @param ofReferences is left out for a copy of a request, whose references may since have been replaced */
+    private List<Tag> save(List<Edit> asked, List<Edit> edits, Call call, Check ofReferences) throws IOException {
         if (edits.isEmpty()) {
             return List.of();
         }
         rights.require(edits, call);
-        List<Tag> tags =
-                repeats.saveOnce(call, signed(asked, call), identity -> commit(signed(edits, call), identity, call));
+        List<Tag> tags = repeats.saveOnce(call, signed(asked, call), identity -> {
+            ofReferences.run();
+            return commit(signed(edits, call), identity, call);
+        });
         call.scope().noteSaved(edits);
         return tags;
     }
@@ -270,7 +312,7 @@ public final class RecordWrites {
     }
 
     /** How long to wait for a peer, or null for not at all. */
-    private static @Nullable Duration peerTimeout(Call call) {
+    public static @Nullable Duration peerTimeout(Call call) {
         String condition = call.waitFor();
         Duration timeout = call.timeout();
         if (condition != null && !condition.equals("peer")) {

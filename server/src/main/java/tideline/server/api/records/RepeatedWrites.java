@@ -92,6 +92,13 @@ public final class RepeatedWrites {
         }
     }
 
+    /** For a request that is being served: whether another may have had its key. */
+    boolean mayBeCopy(Request request) {
+        return keyOf(request) instanceof String key
+                && (hasBeenSeen(RequestIdentity.hashOfKey(key))
+                        || replica.retryWindow().isPresent());
+    }
+
     /** @param edits not empty */
     List<Tag> saveOnce(Call call, List<Edit> edits, Saving saving) throws IOException {
         String key = keyOf(call.request());
@@ -151,12 +158,15 @@ public final class RepeatedWrites {
                 attempts, logged.union(replica.storage().store().applied()), mayRegainWrites);
     }
 
-    private Problem withReach(Problem refusal, String keyHash) {
-        boolean isCopy = uses.getOrDefault(keyHash, 0) > 1
+    private boolean hasBeenSeen(String keyHash) {
+        return uses.getOrDefault(keyHash, 0) > 1
                 || idempotencyRecords.has(keyHash)
                 || !replica.returnedIdempotencyRecords().startingWith(keyHash).isEmpty();
+    }
+
+    private Problem withReach(Problem refusal, String keyHash) {
         // A request that has come as far as the window is known not to be the copy of one that this disk has saved.
-        boolean vouches = !isCopy || refusal.headers().containsKey(DiskIdHeader.NAME);
+        boolean vouches = !hasBeenSeen(keyHash) || refusal.headers().containsKey(DiskIdHeader.NAME);
         long ageMillis = replica.retryWindow().map(RetryWindow.Open::ageMillis).orElse(Long.MAX_VALUE);
         return refusal.withHeader(
                 KeysKeptHeader.NAME,

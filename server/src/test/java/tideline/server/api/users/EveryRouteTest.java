@@ -62,6 +62,7 @@ class EveryRouteTest {
     private static final Map<String, List<String>> VALUES = Map.ofEntries(
             Map.entry("{collection}", COLLECTIONS),
             Map.entry("{id}", IDS),
+            Map.entry("{field}", List.of("photo")),
             Map.entry("{name}", List.of("secret-agent", "ann")),
             Map.entry("{token}", List.of("0123456789abcdef")),
             Map.entry("within", List.of("", "scope")),
@@ -81,6 +82,7 @@ class EveryRouteTest {
             "allow_partial",
             "merge",
             "resolves",
+            "tag",
             "ticket",
             "force",
             "trust",
@@ -95,6 +97,7 @@ class EveryRouteTest {
     private TokenHolder admin;
     private TokenHolder ann;
     private JsonNode api;
+    private String secretFile;
 
     @BeforeEach
     void start() throws Exception {
@@ -106,6 +109,10 @@ class EveryRouteTest {
         admin.put("/v1/indexes/secret-pay/secret-index", "{'fields':['secret-field']}")
                 .expect(200);
         addSecrets(0);
+        secretFile = admin.get("/v1/records/defects/D019-secret0")
+                .json()
+                .at("/body/photo")
+                .toString();
 
         addInConflict("train-9", List.of("defects/D020", "defects/D025", "defects/D039-b", "alerts/1"), "open");
         admin.put("/v1/records/defects/D021", "{'note':'" + LAST_VISIBLE + "'}").expect(200);
@@ -126,6 +133,7 @@ class EveryRouteTest {
         before.forEach((request, answer) -> assertEquals(answer, after.get(request), request));
         for (String served : List.of(
                 "getRecord",
+                "getFile",
                 "scanRecords",
                 "query",
                 "liveQuery",
@@ -145,6 +153,10 @@ class EveryRouteTest {
         walk(Predicate.not(EveryRouteTest::isRead));
 
         assertEquals(before, allThatAnnMayNotWrite());
+        admin.put("/v1/records/alerts/end-of-test", "{}").expect(200);
+        try (var feed = ann.listen("/v1/changes?from=oldest&within=scope")) {
+            assertFalse(feed.until("end-of-test").contains(secretFile), "a secret file was copied into reach");
+        }
 
         assertFalse(ann.get("/v1/records/defects/D020").text().contains(tag), "no write was taken at all");
     }
@@ -289,8 +301,10 @@ class EveryRouteTest {
             return List.of("");
         }
         return switch (operation.id()) {
-            case "putRecord", "patchRecord" -> List.of("{'severity':1}");
-            case "updateRecord" -> List.of("{'$inc':{'bolts':1}}");
+            case "putRecord", "patchRecord" -> List.of("{'severity':1}", "{'photo':" + secretFile + "}");
+            case "putFile" -> List.of("a photo");
+            case "updateRecord" ->
+                List.of("{'$inc':{'bolts':1}}", "{'$inc':{'bolts':1},'$set':{'photo':" + secretFile + "}}");
             case "putIndex" -> List.of("{'fields':['note']}");
             case "putRole" -> List.of("{'write':['*']}");
             case "issueToken" -> List.of("{}");
@@ -339,6 +353,8 @@ class EveryRouteTest {
                         .put("/v1/records/" + key, "{'severity':4,'note':'" + note + "'}")
                         .tag();
                 admin.put("/v1/records/" + key, "{'severity':5,'note':'" + note + "'}")
+                        .expect(200);
+                admin.put("/v1/records/" + key + "/files/photo", note + " in a photo of " + key)
                         .expect(200);
             }
         }

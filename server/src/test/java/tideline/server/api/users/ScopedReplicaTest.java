@@ -58,6 +58,19 @@ class ScopedReplicaTest {
     }
 
     @Test
+    void filesAreTakenAndServedOnlyWithinTheScope() throws Exception {
+        depot.put(OUTSIDE + "/files/photo", "far").expect(200);
+        train.get(OUTSIDE + "/files/photo").expect(421);
+        train.put(OUTSIDE + "/files/photo", "near").expect(421);
+        assertEquals(0, train.get("/v1/status").json().get("unsent_files").asInt());
+
+        train.await(depot.put(INSIDE + "/files/photo", "from the depot").tag());
+        assertEquals("from the depot", train.get(INSIDE + "/files/photo").text());
+        depot.await(train.put(INSIDE + "/files/photo", "from the train").tag());
+        assertEquals("from the train", depot.get(INSIDE + "/files/photo").text());
+    }
+
+    @Test
     void aReadOutsideTheScopeGets421WhichNamesTheScope() throws Exception {
         train.get(INSIDE).expect(200);
         train.get(INSIDE + "-absent").expect(404);

@@ -1,30 +1,30 @@
-package tideline.store.row;
+package tideline.base.bytes;
 
 import java.util.zip.CRC32C;
 
-/** A Bloom filter over a run's keys. A key's four bits share one word, so a test costs one cache miss. */
-final class BloomFilter {
+/** A Bloom filter of 64-bit hashes. A key's four bits share one word, so a test costs one cache miss. */
+public final class BloomFilter {
     private final long[] words;
 
-    BloomFilter(int keys, int bitsAKey) {
+    public BloomFilter(int keys, int bitsAKey) {
         words = new long[(int) ((long) keys * bitsAKey / Long.SIZE) + 1];
     }
 
-    void add(long hash) {
+    public void add(long hash) {
         words[wordOf(hash)] |= bitsOf(hash);
     }
 
-    long sizeBytes() {
+    public long sizeBytes() {
         return (long) Long.BYTES * words.length;
     }
 
-    static long hash(byte[] bytes, int from, int until) {
+    public static long hash(byte[] bytes, int from, int until) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, from, until - from);
         return checksum.getValue() * 0x9e3779b97f4a7c15L;
     }
 
-    boolean mayHold(long hash) {
+    public boolean mayHold(long hash) {
         return (~words[wordOf(hash)] & bitsOf(hash)) == 0;
     }
 

@@ -1,0 +1,67 @@
+package tideline.client;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file to save, and how its reference is to be written. The rule and the conditions are as for an {@link Edit}.
+ *
+ * @param sizeBytes -1 if it is not known
+ */
+public record Upload(
+        Source source,
+        long sizeBytes,
+        String type,
+        Edit.Merge merge,
+        List<Tag> resolves,
+        @Nullable String ifMatch,
+        @Nullable String ifNoneMatch) {
+    /** The stream is closed once it has been sent. Under an idempotency key, it may be opened again to resend it. */
+    public interface Source {
+        InputStream open() throws IOException;
+    }
+
+    /** @param type such as {@code image/jpeg} */
+    public static Upload of(Path file, String type) throws IOException {
+        BasicFileAttributes found = Files.readAttributes(file, BasicFileAttributes.class);
+        if (found.isDirectory()) {
+            throw new IllegalArgumentException(file + " is a folder");
+        }
+        // The files in /proc say that they are empty.
+        return of(
+                () -> Files.newInputStream(file), found.isRegularFile() && found.size() > 0 ? found.size() : -1, type);
+    }
+
+    public static Upload of(byte[] bytes, String type) {
+        return of(() -> new ByteArrayInputStream(bytes), bytes.length, type);
+    }
+
+    public static Upload of(Source source, long sizeBytes, String type) {
+        return new Upload(source, sizeBytes, type, Edit.Merge.KEEP, List.of(), null, null);
+    }
+
+    public Upload merging(Edit.Merge rule) {
+        return new Upload(source, sizeBytes, type, rule, resolves, ifMatch, ifNoneMatch);
+    }
+
+    public Upload resolving(List<Tag> conflicts) {
+        return new Upload(source, sizeBytes, type, merge, conflicts, ifMatch, ifNoneMatch);
+    }
+
+    /** @param etag of the record, and not of a file */
+    public Upload ifUnchanged(String etag) {
+        return new Upload(source, sizeBytes, type, merge, resolves, Objects.requireNonNull(etag), ifNoneMatch);
+    }
+
+    /** Only if there is no such record. */
+    public Upload ifAbsent() {
+        return new Upload(source, sizeBytes, type, merge, resolves, ifMatch, "*");
+    }
+}

@@ -1,0 +1,2 @@
+/** Finding a file's holder, and fetching its chunks. */
+package tideline.files.fetch;

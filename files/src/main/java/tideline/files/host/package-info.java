@@ -1,0 +1,2 @@
+/** What the parts of this module are handed. */
+package tideline.files.host;

@@ -1,0 +1,2 @@
+/** Keeping enough sound copies of each file, on the right depots. */
+package tideline.files.keep;

@@ -1,0 +1,2 @@
+/** Deleting the files that no value refers to. */
+package tideline.files.reclaim;

@@ -1,0 +1,2 @@
+/** The benchmark of files. */
+package tideline.lab.bench.files;

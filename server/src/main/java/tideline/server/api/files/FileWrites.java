@@ -1,0 +1,141 @@
+package tideline.server.api.files;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import tideline.base.budget.Limit;
+import tideline.base.budget.LimitExceededException;
+import tideline.clock.Tag;
+import tideline.files.content.FileDraft;
+import tideline.files.content.FileId;
+import tideline.files.content.FileReference;
+import tideline.record.Edit;
+import tideline.record.Field;
+import tideline.record.Key;
+import tideline.record.Merge;
+import tideline.record.Op;
+import tideline.record.Precondition;
+import tideline.server.api.call.BlockingFiles;
+import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.call.Call;
+import tideline.server.api.call.FeatureGate;
+import tideline.server.api.json.InputChecks;
+import tideline.server.api.json.JsonOutput;
+import tideline.server.api.records.BodyParser;
+import tideline.server.api.records.RecordWrites;
+import tideline.server.http.Problem;
+import tideline.server.http.Quota;
+import tideline.server.http.Request;
+import tideline.server.http.Response;
+import tideline.sync.host.FeatureLevel;
+import tideline.sync.model.ReplicaState;
+
+/** The call that streams a file to the disk, and saves its reference once the bytes are durable. */
+public final class FileWrites {
+    private static final String TOO_LARGE = "A file may be 4 GiB at most. Split it over several fields.";
+
+    /** Other uploads are filling the disk too, and some do not say their length. */
+    private static final long ROOM_STEP_BYTES = 1 << 20;
+
+    private final BlockingReplica replica;
+    private final BlockingFiles files;
+    private final RecordWrites writes;
+    private final FeatureGate level;
+    private final Quota underWay = new Quota(Limit.UPLOADS);
+
+    public FileWrites(BlockingReplica replica, BlockingFiles files, RecordWrites writes) {
+        this.replica = replica;
+        this.files = files;
+        this.writes = writes;
+        level = new FeatureGate(replica, FeatureLevel.FILES, "Files");
+    }
+
+    public Response put(Call call) throws IOException {
+        Request request = call.request();
+        Key key = call.writableKey();
+        String field = call.fieldInPath();
+        BodyParser.requirePlain(Op.PATCH, List.of(Field.of(field, "{}")));
+        Merge merge = InputChecks.merge(call.parameter("merge"));
+        List<Tag> resolves = call.resolves();
+        Precondition precondition = call.precondition();
+        Duration peerTimeout = RecordWrites.peerTimeout(call);
+        String type = MediaTypes.ofUpload(request.header("Content-Type"));
+        // A new disk has yet to hear of the level. In a mixed fleet its file merely stays unsent for longer.
+        if (replica.state() != ReplicaState.RESTORING) {
+            level.require();
+        }
+        if (precondition instanceof Precondition.Unchanged(var etags)
+                && etags.stream().allMatch(etag -> etag.contains(FileReference.HASH_PREFIX))) {
+            throw new Problem(
+                    412,
+                    "Nothing was saved, because If-Match has a file's ETag. An upload takes the ETag of the record.");
+        }
+        Function<String, Edit> setting =
+                value -> new Edit(Op.PATCH, merge, key, List.of(Field.of(field, value)), resolves, precondition);
+        writes.refuseEarly(setting.apply("{}"), call);
+
+        FileId id = receive(request);
+        String reference = new FileReference(id, type).toJson();
+        Tag tag = save(setting.apply(reference), id, call);
+        return JsonOutput.object(
+                peerTimeout == null || awaitOnPeer(tag, id, peerTimeout, request) ? 200 : 202, json -> {
+                    json.writeStringField("tag", replica.storage().lineage().format(tag));
+                    json.writeFieldName("file");
+                    json.writeRawValue(reference);
+                });
+    }
+
+    private FileId receive(Request request) throws IOException {
+        long declaredBytes = request.declaredBytes(FileId.MAX_BYTES, TOO_LARGE);
+        request.join(underWay);
+        requireRoom(declaredBytes);
+        try (FileDraft draft = files.newDraft()) {
+            long checkedBytes = 0;
+            while (request.nextPiece(FileId.MAX_BYTES - draft.sizeBytes(), TOO_LARGE) instanceof byte[] piece) {
+                draft.append(piece);
+                if (draft.sizeBytes() - checkedBytes >= ROOM_STEP_BYTES) {
+                    checkedBytes = draft.sizeBytes();
+                    requireRoom(declaredBytes == 0 ? ROOM_STEP_BYTES : declaredBytes - checkedBytes);
+                }
+            }
+            FileId id = draft.finish();
+            if (!files.install(draft, id)) {
+                throw Problem.unavailable("Nothing was saved, because the disk has failed or is full.");
+            }
+            return id;
+        } catch (UncheckedIOException failure) {
+            throw Problem.unavailable("Nothing was saved, because the disk has failed: " + failure.getMessage());
+        } finally {
+            request.release(underWay.places());
+        }
+    }
+
+    private void requireRoom(long bytes) throws IOException {
+        if (!files.makeRoom(bytes)) {
+            throw new Problem(
+                    507,
+                    "This replica has no room for the file, and nothing was saved. Free some space, and send it again.");
+        }
+    }
+
+    private Tag save(Edit edit, FileId id, Call call) throws IOException {
+        boolean mayBeSaved = true;
+        try {
+            return writes.saveUpload(edit, call);
+        } catch (Problem | LimitExceededException refusal) {
+            mayBeSaved = false;
+            throw refusal;
+        } finally {
+            files.endUpload(id, mayBeSaved);
+        }
+    }
+
+    private boolean awaitOnPeer(Tag tag, FileId id, Duration timeout, Request request) throws IOException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        BooleanSupplier givesUp = () -> request.clientHasGone() || request.isConnectionWanted();
+        return replica.awaitOnPeer(tag, timeout, request) && files.awaitOnPeer(id, deadlineNanos, givesUp);
+    }
+}

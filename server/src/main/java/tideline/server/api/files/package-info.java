@@ -1,0 +1,2 @@
+/** The calls that upload and read files. */
+package tideline.server.api.files;

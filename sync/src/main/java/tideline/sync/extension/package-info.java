@@ -1,0 +1,2 @@
+/** Lets another module use a replica's links. */
+package tideline.sync.extension;
