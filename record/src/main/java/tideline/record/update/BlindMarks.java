@@ -91,7 +91,7 @@ public final class BlindMarks {
         var lastSeen = new Tag(source, lastSeenTick.applyAsLong(source));
         boolean isCopy = value.head().clock() != source;
         RunningTotal most = isCopy ? total : total.previous();
-        if (total.earliestTick() > lastSeen.tick() || most.count() == 0) {
+        if (Math.max(1, total.earliestTick()) > lastSeen.tick() || most.count() == 0) {
             return List.of();
         }
         List<RunningTotal> seen =

@@ -156,6 +156,29 @@ class UpdateRulesTest {
     }
 
     @Test
+    void concurrentAdditionsOfOneMemberDoNotPileUp() {
+        for (int round = 0; round < 50; round++) {
+            ann.patch(add("1"));
+            bob.patch(add("1"));
+            ann.meet(bob);
+            assertTrue(ann.state.sizeBytes() < 400, "round " + round + " took " + ann.state.sizeBytes());
+        }
+    }
+
+    @Test
+    void aForgedTotalOfAnUnknownClockSendsNobodyToTheLog() {
+        Field forged = new PartName("n", PartName.Kind.TOTAL, RunningTotal.sourceOf(98)).holding("[0,2,2,1,0]");
+        ann.apply(new Write(new Tag(99, 1), 1, Op.PATCH, Merge.KEEP, KEY, List.of(forged), List.of()));
+        var blind = new Write(new Tag(97, 1), 2, Op.DELETE, Merge.KEEP, KEY, List.of(), List.of());
+
+        var marks = new BlindMarks(blind, FieldParts.allIn(ann.state.survivors(), _ -> true), _ -> 0, (_, _, _, _) -> {
+            throw new AssertionError("the log cannot be asked about that clock");
+        });
+
+        assertEquals(List.of(), marks.marks());
+    }
+
+    @Test
     void bothBranchesOfAForkCountOnceEachAndEitherCanBeCancelled() {
         ann.patch(inc(10));
         UpdatingReplica reverted = ann.snapshot();

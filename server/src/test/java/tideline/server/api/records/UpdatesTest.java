@@ -97,6 +97,14 @@ class UpdatesTest {
     }
 
     @Test
+    void anArrayMayHaveBeenPutWithAnySpacing() throws Exception {
+        send("PUT", RECORD, "{'s':\r\n[\r\n\t2\r,\n'a, ]' , [ 1 ]\r\n],'n': 1E2 }")
+                .expect(200);
+        update("{'$addToSet':{'s':\n1\n},'$inc':{'n':\r\n1e1}}").expect(200);
+        assertEquals(json("{'n':110,'s':[1,2,'a, ]',[1]]}"), body(depot));
+    }
+
+    @Test
     void addingNothingMakesAnEmptySet() throws Exception {
         update("{'$addToSet':{'s':{'$each':[]}},'$pull':{'t':{'$in':[]}}}").expect(200);
         update("{'$addToSet':{'s':{'$each':[]}}}").expect(200);

@@ -1,5 +1,7 @@
 package tideline.simulator.scripted.recovery;
 
+import tideline.record.Edit;
+import tideline.record.Key;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -87,6 +89,21 @@ class BlindStampsTest extends Script {
                 read(depot, "signal").conflicts().stream()
                         .map(each -> each.field())
                         .toList());
+    }
+
+    @RepeatedTest(1)
+    void aBlindWriteThatIsSavedAsKeepStillNamesItsUser() {
+        fleet.network().isolate(train);
+        train.loseStore();
+        train.disk().delete("outbox/far-stamps");
+        train.start();
+        var edit = new Edit(Op.PUT, Merge.LATEST, new Key("notes", "signal"), List.of(LATER), List.of());
+        fleet.clients().write(train, List.of(edit.withAuthor("ann")));
+        fleet.runUntil(fleet.clients()::allAnswered);
+
+        finish();
+
+        assertEquals("ann", read(depot, "signal").author());
     }
 
     private void loseStoreInTunnel() {
