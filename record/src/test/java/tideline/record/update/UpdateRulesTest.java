@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tideline.clock.ClockMap;
+import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
@@ -17,6 +19,8 @@ import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Write;
+import tideline.record.origin.BlindRemovals;
+import tideline.record.origin.FormerWrites;
 
 class UpdateRulesTest {
     private final UpdatingReplica.World world = new UpdatingReplica.World();
@@ -176,6 +180,30 @@ class UpdateRulesTest {
         });
 
         assertEquals(List.of(), marks.marks());
+    }
+
+    @Test
+    void theMarksOfABlindLatestPutOutrankItThoughItsClockWasAhead() {
+        Write seen = ann.patch(inc(10)).getFirst();
+        long ahead = Stamps.next(0, 1_000_000);
+        var blind = new Write(
+                new Tag(world.openClock("bob"), 1),
+                ahead,
+                Op.PUT,
+                Merge.LATEST,
+                KEY,
+                List.of(Field.of("n", "0")),
+                List.of());
+        var removals = new BlindRemovals(_ -> ann.state, new Tag(world.openClock("depot"), 1), 0, world.nowMillis)
+                .withUpdates(world.filter, BlindMarks.TotalsLog.NONE);
+        removals.add(blind, new FormerWrites(world.lineage, "bob", ClockMap.of(List.of(seen.tag()))), true);
+
+        world.nowMillis = 2_000_000;
+        ann.patch(inc(3));
+        removals.writes().forEach(ann::apply);
+        ann.apply(blind);
+
+        assertEquals("3", ann.get("n"));
     }
 
     @Test

@@ -2,8 +2,10 @@ package tideline.server.api.call;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Edit;
@@ -13,7 +15,6 @@ import tideline.record.Op;
 import tideline.record.Precondition;
 import tideline.record.range.RangeSet;
 import tideline.record.range.Scope;
-import tideline.record.update.PartName;
 import tideline.server.api.auth.Authorisation;
 import tideline.server.api.json.ScopeHeader;
 import tideline.server.http.Problem;
@@ -29,6 +30,7 @@ public final class ScopeCheck {
 
     private final Scope scope;
     private final Authorisation authorisation;
+    private final Set<Key> updated = new HashSet<>();
     private boolean hasWrittenOutside;
 
     public ScopeCheck(Store store, Authorisation authorisation) {
@@ -78,6 +80,11 @@ public final class ScopeCheck {
         return part;
     }
 
+    /** For a record to which the request sends update operators. Its edit alone would not tell {@code $set} from a patch. */
+    public void noteUpdate(Key key) {
+        updated.add(key);
+    }
+
     /** Refuses them all if one is outside the scope and would not do what it says without its record. */
     public void requireWritable(List<Edit> edits) {
         if (!scope.isAll()) {
@@ -98,15 +105,15 @@ public final class ScopeCheck {
     }
 
     /** Why an edit needs its record, and the way out. Null if it does not. */
-    private static @Nullable String needOf(Edit edit) {
+    private @Nullable String needOf(Edit edit) {
         if (!(edit.precondition() instanceof Precondition.None)) {
             return "It cannot check a condition on that record. Send this to a depot.";
         }
         if (!edit.resolves().isEmpty()) {
             return "It cannot resolve that record's conflicts. Send this to a depot.";
         }
-        if (PartName.isAmong(edit.fields()) && edit.salvaged() == null) {
-            return "It cannot change that record's counters and sets. Send this to a depot.";
+        if (updated.contains(edit.key())) {
+            return "It cannot update that record, whose counters and sets it has not seen. Send this to a depot.";
         }
         boolean removes = edit.op() == Op.DELETE || edit.fields().stream().anyMatch(field -> field.json() == null);
         // A salvaged line lists what it removes.

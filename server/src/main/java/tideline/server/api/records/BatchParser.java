@@ -32,18 +32,17 @@ final class BatchParser {
     private BatchParser() {}
 
     /** @param merge the rule for lines that name none */
-    static List<Edit> parse(byte[] body, Merge merge) {
+    static List<Edit> parse(byte[] body, Merge merge, UpdateParser updates) {
         JsonInput json = new JsonInput(body);
-        List<Edit> edits = json.take('[') ? parseArray(json, merge) : parseLines(body, json, merge);
+        List<Edit> edits = json.take('[') ? parseArray(json, merge, updates) : parseLines(body, json, merge, updates);
         if (edits.stream().anyMatch(edit -> edit.salvaged() != null)) {
             SalvagedLines.checkTogether(edits);
         }
         return edits;
     }
 
-    private static List<Edit> parseArray(JsonInput json, Merge merge) {
+    private static List<Edit> parseArray(JsonInput json, Merge merge, UpdateParser updates) {
         List<Edit> edits = new ArrayList<>();
-        var updates = new UpdateParser();
         for (boolean more = !json.take(']'); more; more = json.hasAnother(']')) {
             requireRoom(edits);
             try {
@@ -58,9 +57,8 @@ final class BatchParser {
         return edits;
     }
 
-    private static List<Edit> parseLines(byte[] body, JsonInput json, Merge merge) {
+    private static List<Edit> parseLines(byte[] body, JsonInput json, Merge merge, UpdateParser updates) {
         List<Edit> edits = new ArrayList<>();
-        var updates = new UpdateParser();
         int start = 0;
         for (int number = 1; start < body.length; number++) {
             int end = endOfLine(body, start);
@@ -239,7 +237,7 @@ final class BatchParser {
                     op,
                     merge,
                     salvaged == null ? InputChecks.writable(key) : key,
-                    isUpdate ? updates.fields(fields, merge) : BodyParser.forOp(op, fields, nulls),
+                    isUpdate ? updates.fields(key, fields, merge) : BodyParser.forOp(op, fields, nulls),
                     resolves,
                     InputChecks.precondition(ifMatch, ifNoneMatch),
                     salvaged);

@@ -88,7 +88,7 @@ public final class RecordWrites {
         Merge merge = InputChecks.merge(call.parameter("merge"));
         List<Tag> resolves = call.resolves();
         Precondition precondition = call.precondition();
-        List<Field> fields = new UpdateParser().fields(fields(call), merge);
+        List<Field> fields = new UpdateParser(call.scope()::noteUpdate).fields(key, fields(call), merge);
         return one(new Edit(Op.PATCH, merge, key, fields, resolves, precondition), call);
     }
 
@@ -156,7 +156,11 @@ public final class RecordWrites {
 
     private List<Tag> saveBatch(Merge merge, Call call) throws IOException {
         List<Edit> edits = admitted(
-                BatchParser.parse(call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE), merge), call);
+                BatchParser.parse(
+                        call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE),
+                        merge,
+                        new UpdateParser(call.scope()::noteUpdate)),
+                call);
         return save(edits, edits, call);
     }
 

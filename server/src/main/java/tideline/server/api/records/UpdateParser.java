@@ -11,8 +11,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import tideline.base.budget.Limit;
 import tideline.record.Field;
+import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.update.Operators;
 import tideline.record.update.PartName;
@@ -26,8 +28,16 @@ final class UpdateParser {
     /** In the updates so far. An element takes two bytes to send, and hundreds to hold. */
     private int changes;
 
+    private final Consumer<Key> listener;
+
+    /** @param listener is told the record of each update */
+    UpdateParser(Consumer<Key> listener) {
+        this.listener = listener;
+    }
+
     /** @param body the members of the update */
-    List<Field> fields(List<Field> body, Merge merge) {
+    List<Field> fields(Key key, List<Field> body, Merge merge) {
+        listener.accept(key);
         List<Field> fields = new ArrayList<>();
         Set<String> names = new HashSet<>();
         for (Field operator : body) {

@@ -15,7 +15,7 @@ class SalvagedUsersTest {
                 "{'op':'salvaged-patch','collection':'_users','id':'user:ann','merge':'latest','body':{'removal:1':true},"
                         + "'written_by':'root','salvaged':{'tag':'x:0123456789abcdef:1','stamp':'1'}}";
 
-        Edit edit = BatchParser.parse(line.replace('\'', '"').getBytes(UTF_8), Merge.KEEP)
+        Edit edit = BatchParser.parse(line.replace('\'', '"').getBytes(UTF_8), Merge.KEEP, new UpdateParser(_ -> {}))
                 .getFirst();
 
         assertEquals(new Key(Key.USERS, "user:ann"), edit.key());

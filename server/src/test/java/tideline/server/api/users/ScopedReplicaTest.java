@@ -184,6 +184,9 @@ class ScopedReplicaTest {
             depot.await(train.call("POST", INSIDE, update).tag());
         }
         assertEquals(1, depot.get(INSIDE).json().at("/body/n").asInt());
+        train.call("POST", OUTSIDE, "{'$set':{'n':5}}").expect(421);
+        train.call("POST", "/v1/batch", "{'op':'update','collection':'defects','id':'D040','body':{'$set':{'n':5}}}")
+                .expect(421);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package tideline.simulator.scripted.recovery;
 
-import tideline.record.Edit;
-import tideline.record.Key;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -9,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.record.Edit;
 import tideline.record.Field;
+import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.scripted.Script;
