@@ -175,6 +175,7 @@ public final class Server implements AutoCloseable {
                 random,
                 this::onEvent);
         stored = resources.add(StoredReplica.open(config, folder, host));
+        stored.store().onScratchFailure(failure::complete);
         replica = stored.replica();
         lineage = stored.storage().lineage();
         blockingReplica = new BlockingReplica(replica, loop, stored.storage(), disk);

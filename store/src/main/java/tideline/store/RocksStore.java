@@ -39,6 +39,7 @@ import tideline.store.api.SnapshotReader;
 import tideline.store.api.SnapshotRequest;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
+import tideline.store.api.StoreFailedException;
 import tideline.store.api.View;
 import tideline.store.memtable.AppliedMaps;
 import tideline.store.memtable.HotRecordCache;
@@ -381,6 +382,11 @@ public final class RocksStore implements Store {
     /** Much work goes round damage, or only tries again, so only this listener may hear of it. On any thread. */
     public void onDamage(Consumer<StoreDamagedException> listener) {
         database.onDamage(listener);
+    }
+
+    /** No flush can succeed after that, so the listener must have the store opened again. On any thread. */
+    public void onScratchFailure(Consumer<StoreFailedException> listener) {
+        database.onScratchFailure(listener);
     }
 
     @Override

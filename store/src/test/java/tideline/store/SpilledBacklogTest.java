@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -166,17 +168,19 @@ class SpilledBacklogTest {
     }
 
     @Test
-    void aDamagedPageStopsTheStoreAndAReplayMendsIt() throws IOException {
+    void aDamagedPageIsReportedAndAReplayMendsIt() throws IOException {
         receive(3);
         Path file = runFiles().getFirst();
         byte[] bytes = Files.readAllBytes(file);
         bytes[bytes.length / 2] ^= 1;
         Files.write(file, bytes);
+        Queue<StoreFailedException> heard = new ConcurrentLinkedQueue<>();
+        store.onScratchFailure(heard::add);
 
         assertTrue(assertThrows(StoreFailedException.class, () -> TestReplica.export(store))
                 .isOfScratchFile());
+        assertEquals(1, heard.size());
         assertThrows(StoreFailedException.class, store::flush);
-        assertThrows(StoreFailedException.class, () -> store.apply(backlog.nextBatch()));
         store.close();
         // As a crash would have left it.
         Files.write(file, bytes);

@@ -106,9 +106,9 @@ public final class ByteWriter {
         return Arrays.copyOf(bytes, size);
     }
 
-    /** The buffer, with room for {@link Words} to write so many bytes after its size. {@link #growTo} takes those in. */
+    /** The buffer, with room for {@link RawWords} to write so many bytes after its size. {@link #growTo} takes those in. */
     public byte[] withRoomFor(int more) {
-        reserve(more + Words.SLACK);
+        reserve(more + RawWords.SLACK);
         return bytes;
     }
 

@@ -10,7 +10,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.Words;
+import tideline.base.bytes.RawWords;
 import tideline.record.Replaced;
 import tideline.record.block.DecodedBlock;
 import tideline.record.block.WriteShape;
@@ -121,9 +121,9 @@ public final class EntryPacker {
             int start = out.size();
             byte[] to = out.withRoomFor(
                     MOST_HEAD_BYTES + MOST_LENGTH_BYTES * (layout.fields() + 1) + decoded.textBytes(row));
-            Words.put(to, start, ((long) number << AGE_BITS | age) << (Long.SIZE - Byte.SIZE - AGE_BITS));
-            Words.put(to, start + CLOCK_OFFSET, decoded.clock(row));
-            int at = Words.putVarLong(to, start + CLOCK_OFFSET + Long.BYTES, decoded.tick(row));
+            RawWords.put(to, start, ((long) number << AGE_BITS | age) << (Long.SIZE - Byte.SIZE - AGE_BITS));
+            RawWords.put(to, start + CLOCK_OFFSET, decoded.clock(row));
+            int at = RawWords.putVarLong(to, start + CLOCK_OFFSET + Long.BYTES, decoded.tick(row));
             if (layout.hasAuthor()) {
                 at = putSlice(decoded.authorOffset(row), decoded.authorLength(row), to, at);
             }
@@ -157,7 +157,7 @@ public final class EntryPacker {
         }
 
         private int putSlice(int offset, int length, byte[] to, int at) {
-            return Words.copy(decoded.text(), offset, length, to, Words.putVarLong(to, at, length + 1L));
+            return RawWords.copy(decoded.text(), offset, length, to, RawWords.putVarLong(to, at, length + 1L));
         }
 
         private int tryPack(List<Replaced> replaced, int versionBytes, ByteWriter out) {

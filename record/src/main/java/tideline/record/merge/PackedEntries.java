@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.Words;
+import tideline.base.bytes.RawWords;
 import tideline.clock.Tag;
 import tideline.record.Replaced;
 import tideline.record.entry.EntrySlice;
@@ -64,7 +64,8 @@ public final class PackedEntries {
         long otherStamp = others.stampOf(otherBytes, otherFrom);
         return stamp != otherStamp
                 ? Long.compare(stamp, otherStamp)
-                : Long.compare(Words.get(bytes, from + CLOCK_OFFSET), Words.get(otherBytes, otherFrom + CLOCK_OFFSET));
+                : Long.compare(
+                        RawWords.get(bytes, from + CLOCK_OFFSET), RawWords.get(otherBytes, otherFrom + CLOCK_OFFSET));
     }
 
     /** Appends what {@link BlockEntries#append} would have. */
@@ -114,6 +115,6 @@ public final class PackedEntries {
     }
 
     private long stampOf(byte[] bytes, int from) {
-        return highestStamp - (Words.get(bytes, from) << Byte.SIZE >>> -AGE_BITS);
+        return highestStamp - (RawWords.get(bytes, from) << Byte.SIZE >>> -AGE_BITS);
     }
 }

@@ -66,6 +66,7 @@ import tideline.server.http.Response;
 import tideline.server.http.SpoolSpace;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
+import tideline.store.api.StoreFailedException;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Role;
 
@@ -251,18 +252,24 @@ public final class HttpApi implements Handler {
             return new Response(response.status(), response.headers(), out -> {
                 try {
                     response.body().writeTo(out);
-                } catch (StoreDamagedException | DiskFullException failure) {
+                } catch (StoreDamagedException | StoreFailedException | DiskFullException failure) {
                     throw diskProblem(failure);
                 }
             });
-        } catch (StoreDamagedException | DiskFullException failure) {
+        } catch (StoreDamagedException | StoreFailedException | DiskFullException failure) {
             throw diskProblem(failure);
         } catch (BadQueryException bad) {
             throw Problem.badRequest(String.valueOf(bad.getMessage()));
         }
     }
 
-    private Problem diskProblem(RuntimeException failure) {
+    private RuntimeException diskProblem(RuntimeException failure) {
+        if (failure instanceof StoreFailedException failed) {
+            return failed.isOfScratchFile()
+                    ? Problem.unavailable("This needs recent writes whose scratch file is damaged. The replica is"
+                            + " reading them from its log again. Try again, or try another replica.")
+                    : failed;
+        }
         if (failure instanceof StoreDamagedException damage) {
             replica.noteDamage(damage);
             return Problem.unavailable(

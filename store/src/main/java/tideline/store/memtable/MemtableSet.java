@@ -195,7 +195,6 @@ public final class MemtableSet implements AutoCloseable {
 
     /** Waits for a flush that is under way, and makes another only if that one did not free enough. */
     public void flushWhileAbove(long heapBytes) {
-        spiller.requireSound();
         if (contents().heapBytes() > heapBytes) {
             whileIngesting(() -> {
                 if (contents().heapBytes() > heapBytes) {

@@ -4,10 +4,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
 import tideline.base.disk.DiskFullException;
-import tideline.store.api.StoreFailedException;
 import tideline.store.memtable.StoreState.Layer;
 import tideline.store.rocks.RocksDatabase;
 import tideline.store.rocks.RunFile;
@@ -36,7 +34,6 @@ final class RunSpiller {
 
     private final RocksDatabase database;
     private final StoreHost host;
-    private volatile @Nullable StoreFailedException failure;
 
     RunSpiller(RocksDatabase database, StoreHost host) {
         this.database = database;
@@ -90,13 +87,6 @@ final class RunSpiller {
         return layers;
     }
 
-    /** Only a replay of the log brings back a page that could not be read, so after one nothing more may be written. */
-    void requireSound() {
-        if (failure instanceof StoreFailedException met) {
-            throw met;
-        }
-    }
-
     private static Layer spill(PackedRun run, RunFile file) {
         Layer layer = new Layer(run.movedTo(file), 0, file);
         file.retain();
@@ -110,7 +100,7 @@ final class RunSpiller {
                 return file;
             }
         }
-        return database.newRunFile(met -> failure = met);
+        return database.newRunFile();
     }
 
     private boolean hasRoomFor(long flushBytes) {

@@ -39,6 +39,7 @@ public final class RocksDatabase implements AutoCloseable {
     private final RefCounted refCounted;
     private final ManifestCopy manifestCopy;
     private final DamageReports reports = new DamageReports();
+    private volatile Consumer<StoreFailedException> scratchListener = _ -> {};
 
     /** Null while the disk has had no room for the files that RocksDB makes when it opens. */
     private volatile @Nullable Writable writable;
@@ -127,9 +128,13 @@ public final class RocksDatabase implements AutoCloseable {
                 refCounted);
     }
 
-    /** @param onFailure hears of a page that cannot be read */
-    public RunFile newRunFile(Consumer<StoreFailedException> onFailure) {
-        return new RunFile(newFile(".runs"), host.nanoTime(), refCounted, onFailure);
+    /** The listener hears of each page of a {@link RunFile} that cannot be read, on the thread that wanted it. */
+    public void onScratchFailure(Consumer<StoreFailedException> listener) {
+        scratchListener = listener;
+    }
+
+    public RunFile newRunFile() {
+        return new RunFile(newFile(".runs"), host.nanoTime(), refCounted, failure -> scratchListener.accept(failure));
     }
 
     public long freeBytes() {

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import tideline.base.bytes.Checksums;
-import tideline.base.bytes.Words;
+import tideline.base.bytes.RawWords;
 import tideline.store.api.StoreFailedException;
 import tideline.store.row.PackedRun;
 
@@ -110,7 +110,7 @@ public final class RunFile implements PackedRun.PageSink {
         public byte[] read(int page, int from, int until, byte[] spare) {
             pagesRead.increment();
             int size = until - from;
-            byte[] bytes = spare.length >= size + Words.SLACK ? spare : new byte[size + size / 16 + Words.SLACK];
+            byte[] bytes = spare.length >= size + RawWords.SLACK ? spare : new byte[size + size / 16 + RawWords.SLACK];
             ByteBuffer into = ByteBuffer.wrap(bytes, 0, size);
             try {
                 while (into.hasRemaining() && channel.read(into, start + from + into.position()) > 0) {}

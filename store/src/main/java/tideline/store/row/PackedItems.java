@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.Words;
+import tideline.base.bytes.RawWords;
 import tideline.record.entry.EntrySource;
 import tideline.record.merge.PackedEntries;
 
@@ -127,7 +127,7 @@ final class PackedItems extends RowCursor {
             size = readNumber();
         }
         makeRoomForKey(shared + rest);
-        int keySize = Words.copy(bytes, at, rest, key, shared);
+        int keySize = RawWords.copy(bytes, at, rest, key, shared);
         writeFrom = at + rest;
         at = writeFrom + size;
         show(key, 0, keySize, keySize);
@@ -145,8 +145,8 @@ final class PackedItems extends RowCursor {
     }
 
     private void makeRoomForKey(int size) {
-        if (key.length < size + Words.SLACK) {
-            key = Arrays.copyOf(key, size + 2 * Words.SLACK);
+        if (key.length < size + RawWords.SLACK) {
+            key = Arrays.copyOf(key, size + 2 * RawWords.SLACK);
         }
     }
 

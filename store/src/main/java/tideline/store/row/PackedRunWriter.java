@@ -4,7 +4,7 @@ import java.util.Arrays;
 import tideline.base.budget.Thresholds;
 import tideline.base.bytes.BloomFilter;
 import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.Words;
+import tideline.base.bytes.RawWords;
 import tideline.record.merge.PackedEntries;
 
 /** Items that come in order of key, on their way to becoming a {@link PackedRun}. */
@@ -21,7 +21,7 @@ final class PackedRunWriter {
     private final BloomFilter filter;
     private final int keys;
     private final ByteWriter firstKeys = new ByteWriter();
-    private final byte[] key = new byte[RowKeys.MAX_BYTES + 2 * Words.SLACK];
+    private final byte[] key = new byte[RowKeys.MAX_BYTES + 2 * RawWords.SLACK];
     private int[] keyStarts = new int[16];
     private int[] starts = new int[16];
     private int pages;
@@ -56,11 +56,11 @@ final class PackedRunWriter {
         int same = 0;
         long differences = 0;
         for (; same < most && differences == 0; same += Long.BYTES) {
-            differences = Words.get(ids, from + same) ^ Words.get(key, idFrom + same);
+            differences = RawWords.get(ids, from + same) ^ RawWords.get(key, idFrom + same);
         }
         same -= differences == 0 ? 0 : Long.BYTES - Long.numberOfLeadingZeros(differences) / Byte.SIZE;
         shared = idFrom + Math.min(same, most);
-        keySize = Words.copy(ids, from, length, key, idFrom);
+        keySize = RawWords.copy(ids, from, length, key, idFrom);
         filter.add(BloomFilter.hash(key, 0, keySize));
     }
 
@@ -71,10 +71,10 @@ final class PackedRunWriter {
         }
         int rest = keySize - shared;
         byte[] to = out.withRoomFor(MOST_HEADER_BYTES + rest + length);
-        int at = Words.putVarLong(to, out.size(), shared);
-        at = Words.putVarLong(to, at, rest);
-        at = Words.putVarLong(to, at, length);
-        at = Words.copy(key, shared, rest, to, at);
+        int at = RawWords.putVarLong(to, out.size(), shared);
+        at = RawWords.putVarLong(to, at, rest);
+        at = RawWords.putVarLong(to, at, length);
+        at = RawWords.copy(key, shared, rest, to, at);
         System.arraycopy(write, from, to, at, length);
         out.growTo(at + length);
         shared = keySize;
@@ -84,7 +84,7 @@ final class PackedRunWriter {
         keyStarts[pages] = firstKeys.size();
         starts[pages] = out.size();
         return new PackedRun(
-                new PackedRun.OnHeap(Arrays.copyOf(out.withRoomFor(0), out.size() + Words.SLACK)),
+                new PackedRun.OnHeap(Arrays.copyOf(out.withRoomFor(0), out.size() + RawWords.SLACK)),
                 new PageIndex(
                         firstKeys.toBytes(), Arrays.copyOf(keyStarts, pages + 1), Arrays.copyOf(starts, pages + 1)),
                 entries,

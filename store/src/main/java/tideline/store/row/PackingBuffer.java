@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import tideline.base.budget.Thresholds;
 import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.Words;
+import tideline.base.bytes.RawWords;
 import tideline.record.Write;
 import tideline.record.block.DecodedBlock;
 import tideline.record.block.WriteShape;
@@ -95,7 +95,7 @@ final class PackingBuffer {
             return false;
         }
         int idLength = block.idLength(row);
-        ids.growTo(Words.copy(block.text(), block.idOffset(row), idLength, ids.withRoomFor(idLength), ids.size()));
+        ids.growTo(RawWords.copy(block.text(), block.idOffset(row), idLength, ids.withRoomFor(idLength), ids.size()));
         collectionOfRow[size] = collectionOfShape[block.shapeIndex(row)];
         plainSizes[size++] = plainBytes;
         idStarts[size] = ids.size();

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.Words;
+import tideline.base.bytes.RawWords;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.PackedEntries;
 
@@ -42,7 +42,7 @@ final class UnpackingCursor extends RowCursor {
         }
         keySize = item.keySize();
         row.clear();
-        row.growTo(Words.copy(item.bytes(), 0, keySize, row.withRoomFor(keySize), 0));
+        row.growTo(RawWords.copy(item.bytes(), 0, keySize, row.withRoomFor(keySize), 0));
         namesOfNewest = null;
         unpacked = 0;
         do {

@@ -4,10 +4,10 @@ package tideline.base.bytes;
  * Writes to an array a word at a time, for loops that make millions of short rows. It checks no room and may spoil the bytes
  * after what it writes, so each array must have {@link #SLACK} spare bytes after the last that matters.
  */
-public final class Words {
+public final class RawWords {
     public static final int SLACK = 16;
 
-    private Words() {}
+    private RawWords() {}
 
     public static long get(byte[] bytes, int at) {
         return (long) ByteReader.LONGS.get(bytes, at);
