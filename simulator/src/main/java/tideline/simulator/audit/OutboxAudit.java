@@ -167,8 +167,11 @@ public final class OutboxAudit {
                     writes.numbers().forEach(number -> ledger.notePast(number, needs));
                 }
                 inParcels = inParcels.plus(writes);
-                // A scoped train lets a settled write go without asking again, so its parcel brings none back for good.
-                ledger.reachedDisk(isScoped ? ledger.needingParcels(writes) : writes, name, role);
+                if (isScoped) {
+ledger.reachedScopedOutbox(writes, name);
+} else {
+ledger.reachedDisk(writes, name, role);
+}
                 parcels.put(entry.position(), writes);
             }
             readThrough = read.next();
