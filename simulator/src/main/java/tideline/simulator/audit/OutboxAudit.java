@@ -168,10 +168,10 @@ public final class OutboxAudit {
                 }
                 inParcels = inParcels.plus(writes);
                 if (isScoped) {
-ledger.reachedScopedOutbox(writes, name);
-} else {
-ledger.reachedDisk(writes, name, role);
-}
+                    ledger.reachedScopedOutbox(writes, name);
+                } else {
+                    ledger.reachedDisk(writes, name, role);
+                }
                 parcels.put(entry.position(), writes);
             }
             readThrough = read.next();

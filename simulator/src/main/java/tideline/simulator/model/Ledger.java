@@ -102,13 +102,13 @@ public final class Ledger {
     }
 
     /** Likewise for a scoped train's outbox. That lets a settled write go without asking again, so it brings none back. */
-public void reachedScopedOutbox(WriteSet writes, String name) {
-WriteSet stillDestroyed = destroyed.minus(withCopies(needingParcels(writes)));
-reachedDisk(writes, name, Role.TRAIN);
-destroyed = stillDestroyed;
-}
+    public void reachedScopedOutbox(WriteSet writes, String name) {
+        WriteSet stillDestroyed = destroyed.minus(withCopies(needingParcels(writes)));
+        reachedDisk(writes, name, Role.TRAIN);
+        destroyed = stillDestroyed;
+    }
 
-/** @param mayBeOnlyDepot whether it may rightly take itself for the fleet's only depot */
+    /** @param mayBeOnlyDepot whether it may rightly take itself for the fleet's only depot */
     public void loggedByDepot(WriteSet writes, boolean mayBeOnlyDepot) {
         settled = settled.plus(mayBeOnlyDepot ? writes : writes.within(loggedByDepot));
         loggedByDepot = loggedByDepot.plus(writes);

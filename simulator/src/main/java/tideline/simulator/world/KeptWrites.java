@@ -26,9 +26,12 @@ import tideline.simulator.model.WriteSet;
  */
 record KeptWrites(WriteSet writes, WriteSet needs, boolean isAbandoned) {
     static List<KeptWrites> on(Machine machine, Ledger ledger) {
-        // A scoped train offers no parcel that it knows to be settled, and may have no stream that could bring its writes.
-Stream<KeptWrites> parcels = parcelsOn(machine, ledger).stream().filter(parcel -> !machine.isScoped() || !ledger.needingParcels(parcel.writes()).isEmpty());
-return Stream.of(parcels, salvageOn(machine, ledger), inScopedLogOf(machine, ledger))
+        // A scoped train offers no parcel that it knows to be settled, and may have no stream that could bring its
+        // writes.
+        Stream<KeptWrites> parcels = parcelsOn(machine, ledger).stream()
+                .filter(parcel -> !machine.isScoped()
+                        || !ledger.needingParcels(parcel.writes()).isEmpty());
+        return Stream.of(parcels, salvageOn(machine, ledger), inScopedLogOf(machine, ledger))
                 .flatMap(kept -> kept)
                 .toList();
     }

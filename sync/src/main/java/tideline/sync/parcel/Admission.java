@@ -147,9 +147,11 @@ public final class Admission {
         });
     }
 
-    /** A scoped train cannot tell what a blind write replaces outside its scope, so it leaves that to a depot. From any thread. */
+    /** A scoped train cannot tell what a blind write replaces outside its scope, so it leaves that to a depot. No depot has
+     * a parcel that was freed here, and a value that it fails to replace only stays as a conflict. From any thread.
+     */
     private boolean mayAdmit(Parcel parcel) {
-        return !(env.isScoped() && parcel.isBlind())
+        return !(env.isScoped() && parcel.isBlind() && !parcel.lacksNeeds())
                 || parcel.blocks().stream()
                         .flatMap(block -> block.writes().stream())
                         .allMatch(write -> write.merge() == Merge.LATEST
