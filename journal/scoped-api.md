@@ -29,3 +29,23 @@ Rights to ranges already had a filter beneath every read, and `within=scope`. A 
 A `keep` delete removes only the values that its replica has seen, so outside the scope it would answer 200 and remove nothing. It gets 421, as does a `keep` patch to null.
 
 One trap was the cache of live values. It remembers what a replica's own writes did to a busy record, for as long as nobody else writes there, and outside the scope nobody ever seems to. So the third put to a record removed the second's fields, while the second left the first's. Records outside the scope are now never cached.
+
+## Changing a scope
+
+Trains move between lines, and are restarted wherever they happen to be. A train that may be in a tunnel must not begin by throwing its store away, since the users are in it, and its crew could not even sign in.
+
+| option | cost |
+|---|---|
+| Replace the store at the restart | The least code. But the train reads nothing until it has a link, and each full train that is given a scope would download records that it already has. |
+| Widen the store in place: keep the new ranges' writes from now on, and fill in their past from a snapshot | Kept ranges stay readable throughout. An earlier attempt did this, with three sets of ranges in the label. It needs a request that denies what the train holds, and exceptions in every rule that drops a snapshot which brings nothing new. |
+| **Delete dropped ranges at once, and replace the store later, only if ranges were added** | Chosen. Kept ranges get 503 while the new scope arrives, which begins only when the train is otherwise current. The protocol gains one waiting reason, and no message. |
+
+The second step is the refill that follows damage to both the log and the store, which the simulator already exercises. The outbox keeps the unsent writes and the shown map, and the new log inherits the metadata and the idempotency keys, so there is no roll call. We do not put the old log in `salvage/`, because that would tell every depot that the train is damaged.
+
+Three things were not obvious:
+
+- **A log does not know its scope.** If the store is lost and the flags are widened at the same start, replaying the log would fill the new store with only the old ranges' rows, and it would answer 404 for the rest. So the file `scope` records what the log was sent. A damaged file counts as the empty scope.
+- **A blind write replaces all that its replica has shown,** and the shown map covers the new ranges too, though no client could read them. So `keep` writes to them get 503 during the refill. Before it they are concurrent writes, as outside any scope.
+- **The train must never say `current` between the steps.** Otherwise a script that waits for that state would go on to a 503.
+
+Dropping a range is one range deletion in RocksDB, ingested together with the new label, so it takes the same time for any size. Compactions then free the disk.

@@ -58,5 +58,15 @@ public record FleetStatus(
             @JsonProperty("disk_usable_bytes") long diskUsableBytes,
             @JsonProperty("disk_total_bytes") long diskTotalBytes,
             @JsonProperty("disk_full") boolean diskFull,
-            boolean damaged) {}
+            boolean damaged,
+            List<String> scope) {
+        /** A depot of an earlier release sends no scope. */
+        public Health {
+            scope = scope == null ? List.of("*") : List.copyOf(scope);
+        }
+
+        public Health(@Nullable Long certificateExpirySeconds, long diskUsableBytes, long diskTotalBytes, boolean diskFull, boolean damaged) {
+            this(certificateExpirySeconds, diskUsableBytes, diskTotalBytes, diskFull, damaged, List.of("*"));
+        }
+    }
 }

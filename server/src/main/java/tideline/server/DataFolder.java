@@ -42,6 +42,7 @@ import tideline.sync.host.DiskRoom;
  * runs                 where in the log each recent start began, for the change feed
  * revoked.pem          every revocation that it has learnt, if there are any
  * revoked.copy-*       two copies of those, with room for more on a full disk
+ * scope                only if it has had a scope
  * reserve              room for the next start, should the disk fill
  * restore-unfinished   empty; only while a backup is being restored here, or if that was cut short
  * log/  outbox/  store/  files/

@@ -1,5 +1,6 @@
 package tideline.server;
 
+import tideline.server.api.call.ScopeStatus;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -207,11 +208,15 @@ public final class Server implements AutoCloseable {
         disk.register(blockingReplica::canMakeRoom);
         owed = new OwedByCopies(folder.owedByCopies(), folder.importedOriginals(), stored.store(), lineage);
         replica.noteCopiesIn(owed);
+        if (stored.scope().needsNewStore()) {
+            replica.awaitWiderScope(this::widenScope);
+        }
         var api = new HttpApi(
                 config.replica().name(),
                 config.replica().role(),
                 blockingReplica,
                 blockingFiles,
+                this::scopeStatus,
                 queries,
                 feedEpochs,
                 new PutsWhileRestoring(folder.putsWhileRestoring(), replica::restoringSpell),
@@ -355,6 +360,18 @@ public final class Server implements AutoCloseable {
         }
     }
 
+    private ScopeStatus scopeStatus() {
+        return stored.scope().status(replica.state() == ReplicaState.RESTORING);
+    }
+
+    private void widenScope() {
+        loop.offload(Lane.LIVE, stored.scope()::retire, isRetired -> {
+            if (isRetired) {
+                failure.complete(new ScopeChange.Due());
+            }
+        });
+    }
+
     private void serveClient(Channel channel) {
         guard.secureClient(channel);
         http.serve(channel);
@@ -382,7 +399,8 @@ public final class Server implements AutoCloseable {
                 config.data().toFile().getTotalSpace(),
                 false,
                 !folder.quarantine().isEmpty(),
-                folder.damageDate().seconds());
+                folder.damageDate().seconds(),
+                ReplicaHealth.abridged(scopeStatus().held().texts()));
         loop.offload(Lane.LIVE, look, health -> {
             replica.noteHealth(health);
             loop.schedule(5_000, this::watchHealth);
@@ -450,7 +468,7 @@ public final class Server implements AutoCloseable {
                 : folder.quarantine().hasStoreInTheWay();
         boolean isRestoring = replica.state() == ReplicaState.RESTORING;
         boolean reserved = stored.raiseFormat(folder) && folder.reserve().refill();
-        return !isRestoring && folder.quarantine().clearIfSpent() && reserved;
+        return !isRestoring && stored.scope().noteRestored() && folder.quarantine().clearIfSpent() && reserved;
     }
 
     private Metrics.Vitals vitals() {

@@ -20,7 +20,6 @@ import tideline.log.LogDamagedException;
 import tideline.log.LogInspection;
 import tideline.log.LogLimits;
 import tideline.log.outbox.Outbox;
-import tideline.record.range.Scope;
 import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
 import tideline.store.RocksStore;
@@ -39,7 +38,7 @@ import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 
 /** A replica, recovered from the log and the store in its data folder, and not yet started. */
-record StoredReplica(Replica replica, Storage storage, RocksStore store, LineageCopy lineageCopy)
+record StoredReplica(Replica replica, Storage storage, RocksStore store, LineageCopy lineageCopy, ScopeChange scope)
         implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
 
@@ -47,6 +46,7 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
 
     /** Repairs or sets aside whatever is damaged, and starts from what is sound. Peers supply the rest. */
     static StoredReplica open(Config config, DataFolder folder, Host host) throws IOException, StartupException {
+        ScopeChange.replaceRetired(config, folder);
         var copies = new CopyDetector(folder.log());
         if (copies.wasCopied()) {
             doubt(new FileDisk(folder.log()));
@@ -140,7 +140,6 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
 
                 throw new StoreDamagedException("the store holds writes whose lineage is lost");
             }
-            takeScope(store, config.scope());
             damage.addAll(SuspectTables.check(folder.store()));
             lineageCopy.save();
             store.beforeEachIngest(lineageCopy::save);
@@ -150,8 +149,9 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
             Outbox outbox = opened.add(Outbox.open(
                     new FileDisk(folder.outbox()), lineage, log.limits().segmentBytes()));
             var storage = new Storage(disk, lineage, log, outbox, store, quarantine.logs());
+            ScopeChange scope = ScopeChange.narrow(config, folder, storage, store);
             var stored = new StoredReplica(
-                    Replica.open(settingsFor(config, folder), host, storage), storage, store, lineageCopy);
+                    Replica.open(settingsFor(config, folder), host, storage), storage, store, lineageCopy, scope);
             Consumer<StoreDamagedException> note = found -> {
                 stored.replica().noteDamage(found);
                 SuspectTables.note(folder.store(), found.place());
@@ -176,18 +176,6 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
                 }
             }
         }
-    }
-
-    private static void takeScope(RocksStore store, Scope wanted) throws StartupException {
-        if (store.scope().equals(wanted)) {
-            return;
-        }
-        if (!store.applied().isEmpty()) {
-            throw new StartupException(
-                    "this folder holds the scope %s, which cannot be changed to %s. Start it with the same --scope flags as before"
-                            .formatted(store.scope(), wanted));
-        }
-        store.restrictTo(wanted);
     }
 
     private static ReplicaSettings settingsFor(Config config, DataFolder folder) {

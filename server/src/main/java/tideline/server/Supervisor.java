@@ -1,12 +1,13 @@
 package tideline.server;
 
+import org.slf4j.event.Level;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tideline.base.disk.DiskFullException;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.StoreFailedException;
 
-/** Keeps a server running through damage to its store, by starting it again on a new one. Nobody need be there. */
+/** Keeps a server running through damage to its store or a change of its scope, by starting it again on a new one. Nobody need be there. */
 public final class Supervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
 
@@ -26,7 +27,7 @@ public final class Supervisor implements AutoCloseable {
         while (true) {
             Throwable failure = server().awaitFailure();
             try {
-                if (!(isStoreDamage(failure) || isMendedByOpening(failure)) || !restart(failure)) {
+                if (!(isStoreDamage(failure) || isMendedByOpening(failure) || failure instanceof ScopeChange.Due) || !restart(failure)) {
                     return failure;
                 }
             } catch (StartupException | RuntimeException worse) {
@@ -46,7 +47,7 @@ public final class Supervisor implements AutoCloseable {
     private synchronized boolean restart(Throwable cause) throws StartupException {
         if (running) {
             boolean keepsStore = !isStoreDamage(cause);
-            LOG.error("{}; starting again{}", cause.getMessage(), keepsStore ? "" : " without it");
+            LOG.atLevel(cause instanceof ScopeChange.Due ? Level.INFO : Level.ERROR).log("{}; starting again{}", cause.getMessage(), keepsStore ? "" : " without it");
             running = false;
             server = server.restart(keepsStore);
             running = true;

@@ -119,6 +119,7 @@ public final class RocksStore implements Store {
         this.overflows = new OverflowCompactor(memtables, deletionCompactor, host);
         this.sweeper = new TombstoneSweeper(memtables, lineage, overflows, deletionCompactor, host);
         this.flusher = new BackgroundTask(host, "store-flush", this::flushInBackground);
+        deletionCompactor.planOutsideScope();
     }
 
     /** Opens the store in a folder, or makes an empty one there. */
@@ -335,12 +336,13 @@ public final class RocksStore implements Store {
     }
 
     /**
-     * Gives a new store its scope, durably. Call it before anything is applied.
+     * Gives the store a scope, and deletes the records outside it, durably and in one step. Call it just after opening.
      *
-     * @throws IllegalStateException if the store has writes
+     * @throws IllegalStateException if the store has writes, and its scope lacks some of this one
      */
     public void restrictTo(Scope scope) {
         memtables.restrictTo(scope);
+        deletionCompactor.planOutsideScope();
     }
 
     /** As {@link #view}, with the rows as they are stored. */

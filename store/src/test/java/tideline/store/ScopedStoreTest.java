@@ -1,5 +1,9 @@
 package tideline.store;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import tideline.base.disk.FileTrees;
+import java.util.Base64;
+import java.util.Random;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tideline.store.TestReplica.put;
@@ -76,9 +80,39 @@ class ScopedStoreTest {
     }
 
     @Test
-    void aStoreWithWritesCannotBeRestricted() {
-        assertThrows(IllegalStateException.class, () -> depot.store.restrictTo(B_TO_C));
-        assertEquals(Scope.ALL, depot.store.scope());
+    void aStoreWithWritesCannotBeGivenMoreRanges() {
+        train.installFrom(depot, ClockMap.EMPTY);
+        train.store.close();
+        train.store = new RocksStore(train.folder, train.lineage, TestReplica.SMALL_PAGES);
+        assertThrows(IllegalStateException.class, () -> train.store.restrictTo(Scope.ALL));
+        assertHoldsItsPart();
+    }
+
+    @Test
+    void narrowingDeletesTheOtherRecordsForGoodAndFreesTheirDisk() {
+        var random = new Random(1);
+        // The last is large enough for an overflow.
+        for (int bytes : new int[] {50_000, 2_000_000}) {
+            for (int i = 0; i < 4_000_000 / bytes; i++) {
+                byte[] noise = new byte[bytes];
+                random.nextBytes(noise);
+                String json = '"' + Base64.getEncoder().encodeToString(noise) + '"';
+                depot.write(List.of(put("e" + bytes + "-" + i, "text", json)), 0);
+            }
+        }
+        depot.store.flush();
+        depot.store.close();
+        depot.store = new RocksStore(depot.folder, depot.lineage, TestReplica.SMALL_PAGES);
+        long fullBytes = FileTrees.sizeBytes(depot.folder);
+
+        depot.store.restrictTo(B_TO_C);
+        depot.store.sweep();
+        depot.crash();
+
+        train.installFrom(depot, ClockMap.EMPTY);
+        assertHoldsItsPart();
+        assertEquals(TestReplica.export(train.store), TestReplica.export(depot.store));
+        assertTrue(FileTrees.sizeBytes(depot.folder) < fullBytes / 4);
     }
 
     private void assertHoldsItsPart() {

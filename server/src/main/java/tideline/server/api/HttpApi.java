@@ -1,5 +1,6 @@
 package tideline.server.api;
 
+import tideline.server.api.call.ScopeStatus;
 import static tideline.server.api.auth.Principal.Kind.ROLE;
 import static tideline.server.api.auth.Principal.Kind.USER;
 import static tideline.server.api.auth.Tokens.Access.ADMIN;
@@ -78,6 +79,7 @@ public final class HttpApi implements Handler {
     private static final List<List<String>> REPORTS = List.of(List.of("v1", "status"), List.of("metrics"));
 
     private final BlockingReplica replica;
+    private final Supplier<ScopeStatus> scope;
     private final Supplier<Tokens> tokens;
     private final UserDirectory users;
     private final Metrics metrics;
@@ -92,6 +94,7 @@ public final class HttpApi implements Handler {
             Role role,
             BlockingReplica replica,
             BlockingFiles files,
+            Supplier<ScopeStatus> scope,
             QueryEngine engine,
             FeedEpochs feedEpochs,
             PutsWhileRestoring ownPuts,
@@ -101,6 +104,7 @@ public final class HttpApi implements Handler {
             Metrics metrics,
             SpoolSpace spools) {
         this.replica = replica;
+        this.scope = scope;
         this.tokens = tokens;
         this.users = users;
         this.metrics = metrics;
@@ -120,7 +124,7 @@ public final class HttpApi implements Handler {
                 metrics);
         var indexes = new IndexCalls(engine, writes);
         var changeFeeds = new ChangeFeeds(replica, name, replica::confirmed, feedEpochs, spools);
-        var statusCalls = new StatusCalls(replica, files, metrics);
+        var statusCalls = new StatusCalls(replica, files, scope, metrics);
         var fileReads = new FileReads(files, reads, replica.storage().lineage());
         var fileWrites = new FileWrites(replica, files, writes);
         var fleetCalls = new FleetCalls(replica);
@@ -192,7 +196,7 @@ public final class HttpApi implements Handler {
         var authorisation =
                 new Authorisation(new Identification(tokens, users, request, route.ticketIn(target)), route.access());
         var call = new Call(
-                request, target, authorisation, new ScopeCheck(replica.storage().store(), authorisation));
+                request, target, authorisation, new ScopeCheck(scope, authorisation));
         if (route.access() == PUBLIC) {
             request.markPublic();
         } else {
@@ -200,6 +204,9 @@ public final class HttpApi implements Handler {
             route.requireKnownParameters(call);
             // So that a wrong value is found out now, and not on the day that the replica is restoring.
             call.allowsPartial();
+            if (route.isRead() && call.parameter("wait_for") != null) {
+                call.scope().expectWait();
+            }
         }
         if (route.isRead() && !isReport(route)) {
             request.join(readsUnderWay);

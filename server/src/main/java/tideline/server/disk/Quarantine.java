@@ -135,18 +135,23 @@ public final class Quarantine {
 
     /** Hands a log that has not begun what its predecessor knew of the fleet, of the lineage and of requests' keys. */
     public void bequeath(Path logFolder) throws IOException {
-        Disk log = new FileDisk(logFolder);
-        List<Disk> predecessors = logDisks();
-        if (predecessors.isEmpty() || Log.exists(log)) {
-            return;
+        List<Path> predecessors = setAside("log");
+        if (!predecessors.isEmpty() && !Log.exists(new FileDisk(logFolder))) {
+            bequeath(predecessors.getLast(), logFolder);
         }
-        if (MetadataFile.load(predecessors.getLast()) instanceof ReplicaMetadata metadata) {
+    }
+
+    /** Likewise, from a log that is not here. */
+    public static void bequeath(Path predecessorFolder, Path logFolder) throws IOException {
+        Disk predecessor = new FileDisk(predecessorFolder);
+        Disk log = new FileDisk(logFolder);
+        if (MetadataFile.load(predecessor) instanceof ReplicaMetadata metadata) {
             metadata.afterDamage().save(log);
         }
-        new SalvagedLog(predecessors.getLast()).passLineageTo(log);
+        new SalvagedLog(predecessor).passLineageTo(log);
         // They are moved, since a copy would lack whatever the disk refuses just now.
-        IdempotencyRecordFile.setAside(predecessors.getLast());
-        for (Path file : FileTrees.children(setAside("log").getLast())) {
+        IdempotencyRecordFile.setAside(predecessor);
+        for (Path file : FileTrees.children(predecessorFolder)) {
             if (IdempotencyRecordFile.holdsIdempotencyRecords(file.getFileName().toString())) {
                 Files.move(file, logFolder.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
             }

@@ -64,7 +64,7 @@ function member(replica, link, status) {
   return {
     name: replica.name,
     standing: replica.linked ? (current ? "current" : "behind") : replica.uncertain ? "uncertain" : "silent",
-    detail: replica.linked ? how : replica.uncertain ? "no news from its depot" : "",
+    detail: [replica.linked ? how : replica.uncertain && "no news from its depot", scope(replica)].filter(Boolean).join(" · "),
     warning: replica.warnings.join(", ").replaceAll("-", " "),
     depot: replica.role === "train" ? replica.depot : null,
     release: replica.version,
@@ -74,6 +74,8 @@ function member(replica, link, status) {
     secondsLeft: replica.seconds_until_snapshot,
   };
 }
+
+const scope = ({ health }) => health && !health.scope.includes("*") && `holds only ${health.scope.join(", ") || "the users and indexes"}`;
 
 const isNeighbour = (link) => link.role === "train";
 

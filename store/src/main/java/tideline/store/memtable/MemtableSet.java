@@ -1,5 +1,6 @@
 package tideline.store.memtable;
 
+import tideline.store.row.KeyRanges;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -283,12 +284,16 @@ public final class MemtableSet implements AutoCloseable {
     /** As {@code RocksStore#restrictTo}. */
     public void restrictTo(Scope scope) {
         whileIngesting(() -> {
-            AppliedMaps empty = contents().applied();
-            if (!empty.map().isEmpty()) {
-                throw new IllegalStateException("the store has writes");
+            AppliedMaps applied = contents().applied();
+            if (contents().step() > 0 || !(applied.map().isEmpty() || applied.scope().contains(scope))) {
+                throw new IllegalStateException("the store is in use, or lacks some of the scope");
             }
-            try (StagedFiles nothing = database.stage()) {
-                ingest(nothing, empty.with(scope), (_, rows) -> StoreState.of(rows, updatedFields));
+            List<KeyRange> dropped = KeyRanges.outside(scope.stored()).stream()
+                    .filter(contents().disk().rows()::mayHaveRowsIn)
+                    .toList();
+            try (StagedFiles deletions = database.stage()) {
+                deletions.write(out -> dropped.forEach(out::deleteAllIn));
+                ingest(deletions, applied.with(scope), (_, rows) -> StoreState.of(rows, updatedFields));
             }
         });
     }

@@ -93,6 +93,15 @@ public final class DiskView {
         return KeyPartitioner.every(everyBytes, db);
     }
 
+    /** Where there is damage, it cannot tell. */
+    public boolean mayHaveRowsIn(KeyRange range) {
+        try (DiskCursor rows = cursor(range)) {
+            return rows.next() && range.reaches(rows);
+        } catch (StoreDamagedException | RowBuffers.TooLargeException _) {
+            return true;
+        }
+    }
+
     /** Roughly, of the files as they are now. */
     public long bytesIn(KeyRange range) {
         return KeyPartitioner.bytesIn(range, db) + KeyPartitioner.bytesIn(OverflowRef.chunksOf(range), db);

@@ -17,6 +17,7 @@ import tideline.record.entry.EntrySource;
 import tideline.record.entry.Reduction;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
+import tideline.store.row.KeyRange;
 import tideline.store.row.RowCursor;
 
 /** Stages rows in ascending order of key, on one thread. Entries that are too long for a row go to an overflow. */
@@ -93,6 +94,12 @@ public final class RowWriter implements AutoCloseable {
                 deletedChunks.delete(OverflowRef.chunkKey(key, overflow.id(), chunk));
             }
         }
+    }
+
+    /** Deletes the records of a range, with their overflows. */
+    public void deleteAllIn(KeyRange records) {
+        rows.deleteAllIn(records);
+        deletedChunks.deleteAllIn(OverflowRef.chunksOf(records));
     }
 
     /** Deletes the files, unless all were finished. */

@@ -8,6 +8,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -16,6 +17,8 @@ import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
+import tideline.base.bytes.ByteWriter;
+import tideline.store.row.KeyRange;
 
 /**
  * Writes one sorted file, on one thread, or none if it is given nothing. Rows go in through the C API, which costs a
@@ -24,6 +27,7 @@ import org.rocksdb.SstFileWriter;
 final class TableWriter implements AutoCloseable {
     private static final MethodHandle MERGE = RocksCApi.procedure("rocksdb_sstfilewriter_merge", 6);
     private static final MethodHandle PUT = RocksCApi.procedure("rocksdb_sstfilewriter_put", 6);
+    private static final MethodHandle DELETE_RANGE = RocksCApi.procedure("rocksdb_sstfilewriter_delete_range", 6);
     private static final MethodHandle FREE = RocksCApi.procedure("rocksdb_free", 1);
 
     private static final String DESTRUCTOR = "_ZN7rocksdb13SstFileWriterD1Ev";
@@ -31,6 +35,15 @@ final class TableWriter implements AutoCloseable {
             "_ZN7rocksdb13SstFileWriterC1ERKNS_10EnvOptionsERKNS_7OptionsEPKNS_10ComparatorEPNS_18ColumnFamilyHandleEbNS_3Env10IOPriorityE";
     private static final String BYTE_ORDER = "_ZN7rocksdb18BytewiseComparatorEv";
     private static final long NO_RATE_LIMIT = 4;
+
+    /** UTF-8 has no such byte. */
+    private static final byte[] BEYOND_EVERY_KEY = {(byte) 0xff};
+
+    private enum Operation {
+        MERGE,
+        PUT,
+        DELETE_RANGE
+    }
 
     private final Arena arena = Arena.ofConfined();
     private final EnvOptions envOptions = new EnvOptions().setBytesPerSync(1 << 20);
@@ -55,12 +68,22 @@ final class TableWriter implements AutoCloseable {
 
     /** Adds an operand. Its key and its value lie side by side. */
     void merge(byte[] bytes, int from, int keySize, int valueSize) {
-        add(false, bytes, from, keySize, valueSize);
+        add(Operation.MERGE, bytes, from, keySize, valueSize);
     }
 
     /** Adds a value, to take the place of what the store has. */
     void put(byte[] bytes, int from, int keySize, int valueSize) {
-        add(true, bytes, from, keySize, valueSize);
+        add(Operation.PUT, bytes, from, keySize, valueSize);
+    }
+
+    void deleteAllIn(KeyRange range) {
+        byte[] until = Objects.requireNonNullElse(range.until(), BEYOND_EVERY_KEY);
+        add(
+                Operation.DELETE_RANGE,
+                new ByteWriter().raw(range.from()).raw(until).buffer(),
+                0,
+                range.from().length,
+                until.length);
     }
 
     void delete(byte[] key) {
@@ -142,7 +165,7 @@ final class TableWriter implements AutoCloseable {
         }
     }
 
-    private void add(boolean replaces, byte[] bytes, int from, int keySize, int valueSize) {
+    private void add(Operation operation, byte[] bytes, int from, int keySize, int valueSize) {
         open();
         if (keySize + valueSize > row.byteSize()) {
             row = arena.allocate(2L * (keySize + valueSize));
@@ -150,12 +173,18 @@ final class TableWriter implements AutoCloseable {
         MemorySegment.copy(bytes, from, row, JAVA_BYTE, 0, keySize + valueSize);
         long key = row.address();
         try {
-            if (replaces) {
-                PUT.invokeExact(
-                        handle.address(), key, (long) keySize, key + keySize, (long) valueSize, error.address());
-            } else {
-                MERGE.invokeExact(
-                        handle.address(), key, (long) keySize, key + keySize, (long) valueSize, error.address());
+            long value = key + keySize;
+            switch (operation) {
+                case MERGE -> {
+                    MERGE.invokeExact(handle.address(), key, (long) keySize, value, (long) valueSize, error.address());
+                }
+                case PUT -> {
+                    PUT.invokeExact(handle.address(), key, (long) keySize, value, (long) valueSize, error.address());
+                }
+                case DELETE_RANGE -> {
+                    DELETE_RANGE.invokeExact(
+                            handle.address(), key, (long) keySize, value, (long) valueSize, error.address());
+                }
             }
         } catch (Throwable e) {
             throw new IllegalStateException("a native call failed", e);

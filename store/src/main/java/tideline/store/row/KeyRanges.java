@@ -1,5 +1,7 @@
 package tideline.store.row;
 
+import tideline.record.range.RecordRange;
+import java.util.ArrayList;
 import java.util.List;
 import tideline.record.range.RangeSet;
 
@@ -13,6 +15,20 @@ public final class KeyRanges {
                 : ranges.ranges().stream()
                         .map(range -> new KeyRange(range.fromKey(), range.untilKey()))
                         .toList();
+    }
+
+    public static List<KeyRange> outside(RangeSet ranges) {
+        if (ranges.isAll()) {
+            return List.of();
+        }
+        List<KeyRange> gaps = new ArrayList<>();
+        byte[] from = RowKeys.first();
+        for (RecordRange range : ranges.ranges()) {
+            gaps.add(new KeyRange(from, range.fromKey()));
+            from = range.untilKey();
+        }
+        gaps.add(new KeyRange(from, null));
+        return gaps;
     }
 
     /** The parts of the ranges that lie within one more. */

@@ -1,5 +1,7 @@
 package tideline.store.tombstone;
 
+import tideline.store.row.KeyRanges;
+import java.util.stream.Stream;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,6 +33,7 @@ public final class DeletionCompactor implements AutoCloseable {
     private static final long MOST_DELETED_ROWS = Thresholds.of(1_000, 3);
 
     private static final long LEAST_OVERFLOW_BYTES = Thresholds.of(16 << 20, 4_000);
+    private static final long LEAST_BYTES_OUTSIDE_SCOPE = 1 << 20;
     private static final KeyRange ALL_CHUNKS = OverflowRef.chunksOf(new KeyRange(RowKeys.first(), null));
 
     /** What a sweep has done to the rows of some neighbouring ranges of keys. */
@@ -68,6 +71,15 @@ public final class DeletionCompactor implements AutoCloseable {
     void noteSwept(Stretch stretch, byte @Nullable [] until) {
         if (stretch.deletedRows > MOST_DELETED_ROWS || LEAST_SHARE_FREED * stretch.freedBytes > stretch.readBytes) {
             plan(new KeyRange(stretch.from, until));
+        }
+    }
+
+    /** Finds the ranges that a narrower scope has emptied, also where a restart has cut their compactions short. */
+    public void planOutsideScope() {
+        for (KeyRange gap : KeyRanges.outside(memtables.contents().applied().scope().stored())) {
+            Stream.of(gap, OverflowRef.chunksOf(gap))
+                    .filter(range -> memtables.readDisk(disk -> disk.bytesIn(range)) >= LEAST_BYTES_OUTSIDE_SCOPE)
+                    .forEach(this::plan);
         }
     }
 

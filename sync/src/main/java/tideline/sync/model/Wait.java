@@ -21,7 +21,8 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         LOST_WRITES,
         ROLL_CALL,
         SIGNATURE,
-        STRANDED;
+        STRANDED,
+        SCOPE;
 
         @Override
         public String toString() {
@@ -57,6 +58,13 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                 null,
                 "it may have used some tags twice, as a reverted machine does, and must hold both sets of writes."
                         + " If that takes a new store, it first waits until two depots have its writes");
+    }
+
+    public static Wait forWiderScope() {
+        return new Wait(
+                Reason.SCOPE,
+                null,
+                "its scope has new ranges, which it fetches once it has caught up with a depot that has all of its writes");
     }
 
     public static Wait forSettling() {

@@ -29,6 +29,7 @@ public final class ReplicaStateTracker {
     private static final List<ReplicaState> WORST_FIRST = List.of(RESTORING, OFFLINE, CATCHING_UP, CURRENT);
     private static final int MOST_LISTED = 20;
     private static final Pending FORK = Pending.behind(Pending.ALREADY, Wait::forFork);
+    private static final Pending SCOPE = Pending.behind(Pending.ALREADY, Wait::forWiderScope);
 
     /**
      * What the replica tells its peers.
@@ -55,6 +56,7 @@ public final class ReplicaStateTracker {
     private volatile long vmGeneration;
 
     private boolean relaysWrites;
+    private boolean awaitsWiderScope;
     private boolean cannotRecordLinks;
     private @Nullable ReplicaState reported;
     private @Nullable Long currentAsOfMillis;
@@ -101,7 +103,17 @@ public final class ReplicaStateTracker {
     }
 
     public boolean isCurrentButForAFork() {
-        return due().allMatch(FORK::equals);
+        return due().allMatch(each -> each.equals(FORK) || each.equals(SCOPE));
+    }
+
+    /** It is never current again in this run. */
+    void awaitWiderScope() {
+        awaitsWiderScope = true;
+        pending = Stream.concat(pending.stream(), Stream.of(SCOPE)).toList();
+    }
+
+    boolean isCurrentButForItsScope() {
+        return due().allMatch(SCOPE::equals);
     }
 
     public StateMemory memory() {
@@ -222,6 +234,9 @@ public final class ReplicaStateTracker {
         }
         if (forks.isRepairing() && !memory.damage().lacksWrites()) {
             waits.add(FORK);
+        }
+        if (awaitsWiderScope) {
+            waits.add(SCOPE);
         }
         waits.sort(Comparator.comparingInt(each -> WORST_FIRST.indexOf(each.state())));
         pending = waits;

@@ -1,5 +1,6 @@
 package tideline.sync.wire;
 
+import tideline.base.bytes.ByteReader;
 import java.util.List;
 import tideline.base.bytes.FieldReader;
 import tideline.base.bytes.FieldWriter;
@@ -67,6 +68,9 @@ public sealed interface HealthMessage extends Message.Tagged {
                 .flag(4, health.diskFull())
                 .flag(5, health.damaged())
                 .number(6, health.damageFoundSeconds() instanceof Long seconds ? seconds : 0);
+        if (!health.scope().equals(ReplicaHealth.EVERY_RECORD)) {
+            fields.value(7, out -> out.list(health.scope(), (range, to) -> to.string(range)));
+        }
     }
 
     private static ReplicaHealth readHealth(FieldReader fields) {
@@ -78,6 +82,7 @@ public sealed interface HealthMessage extends Message.Tagged {
                 fields.numberUpTo(3, Long.MAX_VALUE),
                 fields.flag(4),
                 fields.flag(5),
-                damageSeconds == 0 ? null : damageSeconds);
+                damageSeconds == 0 ? null : damageSeconds,
+                fields.optional(7, in -> ReplicaHealth.abridged(in.list(ByteReader::string))).orElse(ReplicaHealth.EVERY_RECORD));
     }
 }

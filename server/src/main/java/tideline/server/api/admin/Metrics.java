@@ -1,5 +1,6 @@
 package tideline.server.api.admin;
 
+import tideline.server.api.call.ScopeStatus;
 import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.toMap;
 
@@ -82,7 +83,7 @@ public final class Metrics {
             long usableBytes) {
         var out = new Scrape();
         health(status, out);
-        out.gauge("scoped", "1 if it holds only some ranges of records.", scope.isPartial() ? 1 : 0);
+        out.gauge("scoped", "1 if it holds only some ranges of records.", scope.held().isAll() ? 0 : 1);
         out.gauge("scope_changing", "1 until it holds all of the ranges that it wants.", scope.isChanging() ? 1 : 0);
         out.gauge("disk_usable_bytes", "Room left on the data folder's disk.", usableBytes);
         scrub(status.scrub(), out);

@@ -1,5 +1,8 @@
 package tideline.server.api.admin;
 
+import tideline.server.api.call.ScopeStatus;
+import java.util.function.Supplier;
+import java.util.List;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import tideline.base.ReleaseVersion;
@@ -17,15 +20,20 @@ import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 
 /** The calls in which a replica tells of itself. */
-public record StatusCalls(BlockingReplica replica, BlockingFiles files, Metrics metrics) {
+public record StatusCalls(BlockingReplica replica, BlockingFiles files, Supplier<ScopeStatus> scope, Metrics metrics) {
+    /** A full replica's are {@code *}. */
+    public record Ranges(List<String> held, List<String> wanted) {}
+
     public Response status() throws IOException {
         ReplicaStatus status = replica.status();
         FileStatus ofFiles = files.status();
+        ScopeStatus now = scope.get();
+        var ranges = new Ranges(now.held().texts(), now.wanted().texts());
         Metrics.Vitals vitals = metrics.vitals();
         Response answer = JsonOutput.object(200, json -> {
             JsonOutput.writeMembers(json, status);
             json.writeObjectFieldStart("scope");
-            JsonOutput.writeMembers(json, ScopeStatus.of(replica.storage().store()));
+            JsonOutput.writeMembers(json, ranges);
             json.writeEndObject();
             JsonOutput.writeMembers(json, ofFiles);
             json.writeStringField("version", ReleaseVersion.CURRENT);
@@ -64,7 +72,7 @@ public record StatusCalls(BlockingReplica replica, BlockingFiles files, Metrics 
     public Response prometheus() throws IOException {
         return metrics.render(
                 replica.status(),
-                ScopeStatus.of(replica.storage().store()),
+                scope.get(),
                 files.status(),
                 replica.fleetView().orElse(null),
                 replica.fleetHealth(),

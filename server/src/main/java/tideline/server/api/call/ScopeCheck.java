@@ -1,5 +1,6 @@
 package tideline.server.api.call;
 
+import java.util.function.Supplier;
 import static java.util.stream.Collectors.joining;
 
 import java.util.HashSet;
@@ -18,7 +19,6 @@ import tideline.record.range.Scope;
 import tideline.server.api.auth.Authorisation;
 import tideline.server.api.json.ScopeHeader;
 import tideline.server.http.Problem;
-import tideline.store.api.Store;
 
 /**
  * Holds one request against the replica's scope, once its {@link Authorisation} has passed it. A record outside the scope
@@ -28,14 +28,28 @@ public final class ScopeCheck {
     private static final int MOST_RANGES_IN_A_DETAIL = 8;
     private static final String ASK_A_DEPOT = "Ask a depot.";
 
+    private final Supplier<ScopeStatus> status;
     private final Scope scope;
     private final Authorisation authorisation;
     private final Set<Key> updated = new HashSet<>();
+    private Predicate<Scope> isEnough = _ -> true;
+    private boolean isWaitAhead;
     private boolean hasWrittenOutside;
 
-    public ScopeCheck(Store store, Authorisation authorisation) {
-        this.scope = store.scope();
+    public ScopeCheck(Supplier<ScopeStatus> status, Authorisation authorisation) {
+        this.status = status;
+        this.scope = status.get().wanted();
         this.authorisation = authorisation;
+    }
+
+    /** Until {@link #endWait}, a range that has yet to be fetched is no reason to refuse the request. */
+    public void expectWait() {
+        isWaitAhead = true;
+    }
+
+    public void endWait() {
+        isWaitAhead = false;
+        requireFetched(isEnough);
     }
 
     public void require(Key key) {
@@ -47,6 +61,7 @@ public final class ScopeCheck {
         if (!scope.contains(key)) {
             throw refusal(Problem.quote(key.collection() + "/" + key.id()), advice);
         }
+        requireFetched(held -> held.contains(key));
     }
 
     public RangeSet heldPartOf(RangeSet ranges) {
@@ -57,6 +72,7 @@ public final class ScopeCheck {
         if (!scope.stored().contains(ranges)) {
             throw refusal("all of those records", ASK_A_DEPOT);
         }
+        requireFetched(held -> held.stored().contains(ranges));
     }
 
     /**
@@ -67,6 +83,7 @@ public final class ScopeCheck {
      */
     RangeSet narrow(RangeSet ranges, Predicate<RangeSet> takesPart) {
         if (scope.stored().contains(ranges)) {
+            require(ranges);
             return ranges;
         }
         RangeSet part = ranges.intersect(scope.chosen());
@@ -77,6 +94,7 @@ public final class ScopeCheck {
             throw refusal(
                     "all of those records", "Ask a depot, or narrow the read with within=scope (--within-scope).");
         }
+        require(part);
         return part;
     }
 
@@ -87,21 +105,41 @@ public final class ScopeCheck {
 
     /** Refuses them all if one is outside the scope and would not do what it says without its record. */
     public void requireWritable(List<Edit> edits) {
-        if (!scope.isAll()) {
-            for (Edit edit : edits) {
-                if (needOf(edit) instanceof String advice) {
-                    require(edit.key(), advice);
-                }
+        ScopeStatus now = status.get();
+        for (Edit edit : edits) {
+            if (now.held().contains(edit.key())) {
+                continue;
+            }
+            if (needOf(edit) instanceof String advice) {
+                require(edit.key(), advice);
+            } else if (edit.merge() == Merge.KEEP && edit.salvaged() == null && now.filling().contains(edit.key())) {
+                // It would replace all the values that the new store is about to get.
+                throw notFetched();
             }
         }
     }
 
     public void noteSaved(List<Edit> edits) {
-        hasWrittenOutside |= edits.stream().anyMatch(edit -> !scope.contains(edit.key()));
+        Scope held = status.get().held();
+        hasWrittenOutside |= edits.stream().anyMatch(edit -> !held.contains(edit.key()));
     }
 
     public boolean hasWrittenOutside() {
         return hasWrittenOutside;
+    }
+
+    /** What is held only grows while a replica runs, so a request that has passed this need not ask again. */
+    private void requireFetched(Predicate<Scope> test) {
+        if (isWaitAhead) {
+            isEnough = isEnough.and(test);
+        } else if (!test.test(status.get().held())) {
+            throw notFetched();
+        }
+    }
+
+    private static Problem notFetched() {
+        return Problem.unavailable("This replica has yet to fetch that part of its new scope, and nothing was changed."
+                + " Wait until it is current, or ask a depot.");
     }
 
     /** Why an edit needs its record, and the way out. Null if it does not. */

@@ -220,6 +220,7 @@ public final class RecordReads {
                 : replica.awaitReadable(InputChecks.tag(condition), timeout, givesUp);
         call.request().release(waiting.places());
         call.authorisation().require();
+        call.scope().endWait();
         if (!holds) {
             throw Problem.unavailable(
                     awaitsCurrent

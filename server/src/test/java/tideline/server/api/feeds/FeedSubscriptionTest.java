@@ -1,5 +1,7 @@
 package tideline.server.api.feeds;
 
+import tideline.server.api.call.ScopeStatus;
+import tideline.record.range.Scope;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -51,7 +53,6 @@ class FeedSubscriptionTest implements Handler {
     private final AtomicInteger looksAtTheStore = new AtomicInteger();
     private volatile ClockMap onlyInTheStore = ClockMap.EMPTY;
     private ChangeFeeds feeds;
-    private Store store;
 
     @Test
     void aWriteIsNotFedWhileItsWriterMayHaveReadASnapshotThatTheFeedHasNotToldOf(@TempDir Path dir) throws Exception {
@@ -59,7 +60,6 @@ class FeedSubscriptionTest implements Handler {
                 var client = new Socket()) {
             depot.storage().lineage().add(new Clock(OF_A_SNAPSHOT.clock(), "train-1", List.of()));
             var replica = new BlockingReplica(null, null, withHeldStore(depot.storage()), null);
-            store = depot.storage().store();
             feeds = new ChangeFeeds(
                     replica,
                     "depot-1",
@@ -93,7 +93,7 @@ class FeedSubscriptionTest implements Handler {
     @Override
     public Response handle(Request request) {
         var authorisation = new Authorisation(() -> Caller.anonymous(Access.READ), Access.READ);
-        return feeds.follow(new Call(request, request.target(), authorisation, new ScopeCheck(store, authorisation)));
+        return feeds.follow(new Call(request, request.target(), authorisation, new ScopeCheck(() -> new ScopeStatus(Scope.ALL, Scope.ALL, Scope.ALL), authorisation)));
     }
 
     @Override

@@ -3,7 +3,6 @@ package tideline.server.api.users;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayInputStream;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.record.range.Scope;
 import tideline.server.DataFolder;
-import tideline.server.StartupException;
 import tideline.server.TestServer;
 import tideline.server.TestServer.Answer;
 import tideline.server.Tunnel;
@@ -237,15 +235,6 @@ class ScopedReplicaTest {
                 }
             }
         }
-    }
-
-    @Test
-    void aRestartWithAnotherScopeIsRefusedAndChangesNothing() throws Exception {
-        train.replica().close();
-        assertThrows(StartupException.class, () -> startTrain("defects"));
-
-        startTrain(SCOPE);
-        train.get(INSIDE).expect(200);
     }
 
     @Test

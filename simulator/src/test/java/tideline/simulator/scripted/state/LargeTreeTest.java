@@ -63,7 +63,7 @@ class LargeTreeTest extends LargeFleetScript {
                 told.add(to);
             }
         });
-        var health = new ReplicaHealth(null, 5, 100, false, false, null);
+        var health = new ReplicaHealth(null, 5, 100, false, false, null, ReplicaHealth.EVERY_RECORD);
 
         depot(7).replica().noteHealth(health);
         fleet.runFor(ofSeconds(10));
