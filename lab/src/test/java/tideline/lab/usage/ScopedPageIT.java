@@ -1,0 +1,26 @@
+package tideline.lab.usage;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tideline.client.Edit;
+import tideline.lab.fleet.SmallFleet;
+
+@Timeout(300)
+class ScopedPageIT {
+    @Test
+    void aScopedTrainsPageListsItsRecordsAndBothPagesNameItsScopeAsText() throws Exception {
+        try (var browser = new Browser();
+                var fleet = SmallFleet.start(1, "--scope", "defects/<b>")) {
+            SmallFleet.Train train = fleet.trains().getFirst();
+            train.client().write(List.of(Edit.put("defects", "<b>1", Map.of()), Edit.put("defects", "other", Map.of())));
+
+            browser.open(train.process().api().url() + "/#records");
+            browser.awaitText("#state-meaning", "holds only defects/<b>");
+            browser.awaitText("#record-list", "<b>1");
+            browser.open(fleet.depotUrl());
+            browser.awaitText("#fleet-rows", "holds only defects/<b>");
+        }
+    }
+}
