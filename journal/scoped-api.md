@@ -28,7 +28,9 @@ Rights to ranges already had a filter beneath every read, and `within=scope`. A 
 
 A `keep` delete removes only the values that its replica has seen, so outside the scope it would answer 200 and remove nothing. It gets 421, as does a `keep` patch to null.
 
-One trap was the cache of live values. It remembers what a replica's own writes did to a busy record, for as long as nobody else writes there, and outside the scope nobody ever seems to. So the third put to a record removed the second's fields, while the second left the first's. Records outside the scope are now never cached.
+A damaged train writes blind, and a depot lets such a write replace all that the train's map covered. Outside the scope that erased values which nobody on the train had seen, 18 of them in one run of 80 s on real processes. Two of us had each left the refusal to the other, and the simulator's clients assumed it, and so never sent such a write. `BlindWriter` now refuses it. The same writes had also kept a busy train `restoring` for ever: it could not admit them itself, so one was always on its way round through the depot.
+
+Another trap was the cache of live values. It remembers what a replica's own writes did to a busy record, for as long as nobody else writes there, and outside the scope nobody ever seems to. So the third put to a record removed the second's fields, while the second left the first's. Records outside the scope are now never cached.
 
 ## Changing a scope
 

@@ -1,5 +1,7 @@
 package tideline.sync.commit;
 
+import tideline.sync.model.BlindOutsideScopeException;
+import tideline.record.Merge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -69,6 +71,11 @@ final class BlindWriter {
                 .flatMap(request -> request.edits().stream())
                 .anyMatch(edit -> !(edit.precondition() instanceof Precondition.None))) {
             throw new RequestFault(new BlindConditionException());
+        }
+        if (requests.stream()
+                .flatMap(request -> request.edits().stream())
+                .anyMatch(edit -> edit.merge() == Merge.KEEP && !env.store().scope().contains(edit.key()))) {
+            throw new RequestFault(new BlindOutsideScopeException());
         }
         Tag first = nextTag(chance);
         ClockMap needs = lost.needs().where(head -> head.clock() != first.clock());

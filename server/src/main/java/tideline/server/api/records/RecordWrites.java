@@ -1,5 +1,6 @@
 package tideline.server.api.records;
 
+import tideline.sync.model.BlindOutsideScopeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -278,6 +279,10 @@ public final class RecordWrites {
             case WriteOutcome.Failed(BlindConditionException _) ->
                 throw Problem.unavailable(
                         "Nothing was saved, because this replica is being refilled after damage, and cannot check a condition until that is over. Try again, or try another replica.");
+            case WriteOutcome.Failed(BlindOutsideScopeException _) ->
+                throw Problem.unavailable(
+                        "Nothing was saved, because this train is being refilled, and until that is over a write outside its"
+                                + " scope would replace values that it has never seen. Try again, or use merge=latest or a depot.");
             case WriteOutcome.Failed(RevertedException _) ->
                 throw new Problem(
                         500,
