@@ -274,7 +274,7 @@ export class Collection<T extends object = Body> {
       ...("ifMatch" in options && { if_match: ifMatch }),
       if_none_match: ifNoneMatch,
     };
-    const { tags, onPeer } = await save(this.#http, [line], others);
-    return { tag: tags[0]!, onPeer };
+    const { tags, ...rest } = await save(this.#http, [line], others);
+    return { tag: tags[0]!, ...rest };
   }
 }

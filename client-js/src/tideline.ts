@@ -30,10 +30,10 @@ import type {
   Me,
   RangeOptions,
   ReadOptions,
+  SavedBatch,
   ScopeOptions,
   Status,
   StreamOptions,
-  Tag,
 } from "./types.js";
 import { Users } from "./users.js";
 import { save } from "./writes.js";
@@ -76,7 +76,7 @@ export class Tideline {
   }
 
   /** Saves up to 10,000 writes in order, all or nothing on this replica. There is a tag for each. */
-  batch(writes: readonly BatchLine[], options: BatchOptions = {}): Promise<{ tags: Tag[]; onPeer: boolean }> {
+  batch(writes: readonly BatchLine[], options: BatchOptions = {}): Promise<SavedBatch> {
     return save(this.#http, writes, options);
   }
 

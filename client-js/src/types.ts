@@ -110,6 +110,8 @@ export interface Saved {
   tag: Tag;
   /** True only if `waitFor: "peer"` was asked for, and met. The write is saved on this replica either way. */
   onPeer: boolean;
+  /** Present if a scoped train saved a write to a record that it does not hold, and so will not show. */
+  outsideScope?: true;
 }
 
 export type ScanOptions = RangeOptions &
@@ -126,4 +128,9 @@ export interface StreamOptions {
   signal?: AbortSignal;
   /** Told each time that the replica is lost. The stream goes on by itself once it is back. */
   onDisconnect?: (cause: Error) => void;
+}
+
+/** It has a tag for each write. */
+export interface SavedBatch extends Omit<Saved, "tag"> {
+  tags: Tag[];
 }

@@ -3,7 +3,7 @@ import { allowing, answerTo, type Http, requireKnown } from "./http.js";
 import { writesAsJson } from "./json.js";
 import { keyFor } from "./keys.js";
 import type { components } from "./schema.js";
-import type { BatchLine, BatchOptions, SaveOptions, Tag } from "./types.js";
+import type { BatchLine, BatchOptions, SavedBatch, SaveOptions } from "./types.js";
 
 export const SAVE_OPTIONS = ["waitFor", "timeout", "allowPartial", "signal"];
 export const MERGE_OPTIONS = [...SAVE_OPTIONS, "merge"];
@@ -24,7 +24,7 @@ export async function save(
   http: Http,
   lines: readonly BatchLine[],
   options: BatchOptions,
-): Promise<{ tags: Tag[]; onPeer: boolean }> {
+): Promise<SavedBatch> {
   requireKnown(options, [...MERGE_OPTIONS, "idempotencyKey", "keyCreated"]);
   const { merge, signal } = options;
   const query = { merge, ...waitingToWrite(options) };
@@ -33,7 +33,8 @@ export async function save(
   const { data, response } = await sendOnce(http, options, (header) =>
     http.POST("/v1/batch", { params: { query, header }, body, bodySerializer: () => text, signal }),
   );
-  return { tags: data.tags, onPeer: isOnPeer(options, response) };
+  const isOutside = response.headers.get("Tideline-Scope") === "outside";
+  return { tags: data.tags, onPeer: isOnPeer(options, response), ...(isOutside && { outsideScope: true }) };
 }
 
 /** A slow answer makes a key look older than it is, which matters just after the replica's start. */

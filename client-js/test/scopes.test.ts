@@ -9,8 +9,8 @@ after(() => Promise.all([train.remove(), depot.remove()]));
 test("a scoped train refuses what it does not hold, and agrees with its depot on the rest", async () => {
   const defects = train.client.collection("defects");
   await train.client.status({ waitFor: "current", timeout: "60s" });
-  await defects.put("D020", {});
-  await defects.put("D040", {}, { waitFor: "peer", timeout: "60s" });
+  assert.equal((await defects.put("D020", {})).outsideScope, undefined);
+  assert.equal((await defects.put("D040", {}, { waitFor: "peer", timeout: "60s" })).outsideScope, true);
 
   await assert.rejects(defects.get("D040"), { status: 421 });
   await assert.rejects(defects.count(), { status: 421 });

@@ -34,7 +34,7 @@ import tideline.client.TidelineException.Refused;
 
 /** The calls to one replica: adds the token, and turns every failure into a {@link TidelineException}. Thread-safe. */
 final class Http implements AutoCloseable {
-    record Answer(int status, String body, @Nullable String etag) {}
+    record Answer(int status, String body, @Nullable String etag, boolean isOutsideScope) {}
 
     /** How long a replica may stay silent, on top of any wait that it was asked for. */
     private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -193,6 +193,11 @@ final class Http implements AutoCloseable {
         }
     }
 
+    private static boolean isOutsideScope(ClassicHttpResponse response) {
+        Header scope = response.getFirstHeader("Tideline-Scope");
+        return scope != null && scope.getValue().equals("outside");
+    }
+
     /** Of an answer that has one tag. */
     Saved saved(Answer answer, Wait wait) {
         record Written(@JsonProperty(required = true) Tag tag) {}
@@ -238,7 +243,7 @@ final class Http implements AutoCloseable {
         try {
             ClassicHttpResponse response = accepted(
                     request, key == null ? sendOnce(request, HttpClientContext.create()) : sendKeyed(request, key));
-            return new Answer(response.getCode(), readAndClose(response), entityTagOf(response));
+            return new Answer(response.getCode(), readAndClose(response), entityTagOf(response), isOutsideScope(response));
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }

@@ -304,6 +304,6 @@ public final class Tideline implements AutoCloseable {
         String lines = batch.stream().map(edit -> Json.of(edit).toString()).collect(joining("\n", "", "\n"));
         var answer = http.post(Target.of("batch"), wait, lines, idempotencyKey);
         List<Tag> tags = http.parse(answer, Tags.class).tags();
-        return new Saved(tags, wait.wasMet(answer.status()));
+        return new Saved(tags, wait.wasMet(answer.status()), answer.isOutsideScope());
     }
 }

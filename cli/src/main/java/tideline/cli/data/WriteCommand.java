@@ -42,6 +42,9 @@ public abstract sealed class WriteCommand extends DataCommand {
                 ? replica.writeThrough(batch, timeout)
                 : replica.write(batch);
         printSaved(Map.of("tag", saved.last()), saved.last().text());
+        if (saved.outsideScope()) {
+            System.err.println("tideline: saved outside this train's scope, so read it at a depot");
+        }
         return peer.outcomeOf(saved);
     }
 

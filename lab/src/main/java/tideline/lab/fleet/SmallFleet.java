@@ -71,6 +71,6 @@ public final class SmallFleet implements AutoCloseable {
                 new Train(process, Tideline.connect(Endpoint.at(process.api().url())), link);
         trains.add(train);
         process.start();
-        train.client().whenCurrent(START_TIMEOUT).digest();
+        train.client().whenCurrent(START_TIMEOUT).withinScope().digest();
     }
 }

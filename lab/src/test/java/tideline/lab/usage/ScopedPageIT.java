@@ -1,5 +1,7 @@
 package tideline.lab.usage;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -14,13 +16,15 @@ class ScopedPageIT {
         try (var browser = new Browser();
                 var fleet = SmallFleet.start(1, "--scope", "defects/<b>")) {
             SmallFleet.Train train = fleet.trains().getFirst();
-            train.client().write(List.of(Edit.put("defects", "<b>1", Map.of()), Edit.put("defects", "other", Map.of())));
+            assertFalse(train.client().write(List.of(Edit.put("defects", "<b>1", Map.of()))).outsideScope());
+            assertTrue(train.client().write(List.of(Edit.put("defects", "other", Map.of()))).outsideScope());
 
             browser.open(train.process().api().url() + "/#records");
             browser.awaitText("#state-meaning", "holds only defects/<b>");
             browser.awaitText("#record-list", "<b>1");
             browser.open(fleet.depotUrl());
             browser.awaitText("#fleet-rows", "holds only defects/<b>");
+            browser.awaitText("#fleet-rows", "scopes need a second depot");
         }
     }
 }

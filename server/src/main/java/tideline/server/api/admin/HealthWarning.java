@@ -13,13 +13,17 @@ public enum HealthWarning {
     CERTIFICATE_EXPIRING,
     DISK_LOW,
     DISK_FULL,
-    DAMAGED;
+    DAMAGED,
+    /** On a fleet's only depot. A scoped train is no copy, and is stranded if the depot loses writes that it has seen. */
+    SCOPES_NEED_A_SECOND_DEPOT;
 
     private static final Duration NOTICE = Duration.ofDays(30);
 
-    static List<HealthWarning> about(@Nullable ReplicaHealth health) {
+    static List<HealthWarning> about(@Nullable ReplicaHealth health, boolean isOnlyDepotOfScopes) {
         return Stream.of(values())
-                .filter(warning -> health != null && warning.appliesTo(health))
+                .filter(warning -> warning == SCOPES_NEED_A_SECOND_DEPOT
+                        ? isOnlyDepotOfScopes
+                        : health != null && warning.appliesTo(health))
                 .toList();
     }
 
@@ -31,6 +35,7 @@ public enum HealthWarning {
             case DISK_LOW -> health.isDiskLow();
             case DISK_FULL -> health.diskFull();
             case DAMAGED -> health.damaged();
+            case SCOPES_NEED_A_SECOND_DEPOT -> false;
         };
     }
 
