@@ -1,5 +1,6 @@
 package tideline.lab.demo;
 
+import tideline.lab.workload.Workload;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.SecureRandom;
@@ -16,8 +17,9 @@ import tideline.lab.fleet.LocalFleet;
         name = "demo",
         mixinStandardHelpOptions = true,
         description =
-                "Starts two depots and four trains, takes the trains through tunnels, and checks that all converge. Takes under a minute.")
+                "Starts two depots and five trains, takes the trains through tunnels, and checks that all converge. Takes under a minute.")
 public final class DemoCommand implements Callable<Integer> {
+    private static final int ASSETS = 100_000;
     private static final String INDEX = "{\"fields\":[\"line\",\"status\",\"logged_at\"]}";
 
     @Option(names = "--stay", description = "Leave the fleet running until Ctrl-C, and print things to try.")
@@ -31,11 +33,12 @@ public final class DemoCommand implements Callable<Integer> {
         long seed = new SecureRandom().nextLong(1L << 48);
         try (CrewSite site = new CrewSite();
                 LocalFleet fleet = new LocalFleet()) {
-            System.out.printf("Starting six replicas, each its own process, in %s (seed %d).%n", fleet.folder(), seed);
+            System.out.printf("Starting seven replicas, each its own process, in %s (seed %d).%n", fleet.folder(), seed);
             fleet.closeOnExit();
-            DemoFleet railway = new DemoFleet(fleet, site.origin());
+            var workload = new Workload(seed, ASSETS);
+            DemoFleet railway = new DemoFleet(fleet, site.origin(), workload.stretches(DemoFleet.SHARE_IN_SCOPE));
             fleet.startAll();
-            boolean identical = new DemoScript(railway, new Traffic(railway.replicas(), seed, writesPerSecond)).make();
+            boolean identical = new DemoScript(railway, new Traffic(railway.fullReplicas(), workload, writesPerSecond)).make();
             if (stay) {
                 openToCrews(railway, site);
                 suggest(railway, site);

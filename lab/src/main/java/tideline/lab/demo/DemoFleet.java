@@ -1,5 +1,6 @@
 package tideline.lab.demo;
 
+import tideline.record.range.RangeSet;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
@@ -13,9 +14,14 @@ import tideline.sync.model.Role;
 import tideline.testkit.link.LinkProxy;
 import tideline.testkit.link.LinkShape;
 
-/** The demo's fleet: two linked depots, and four trains that each reach one of them over a slow radio. The last two are neighbours. */
+/**
+ * The demo's fleet: two linked depots, and five trains that each reach one of them over a slow radio. The third and fourth are
+ * neighbours, and the fifth has a scope.
+ */
 final class DemoFleet {
     static final int RETENTION_SECONDS = 20;
+    static final String SCOPED = "train-5";
+    static final double SHARE_IN_SCOPE = 0.05;
 
     /** Slow enough to watch a train catch up. */
     private static final LinkShape RADIO = new LinkShape(2, 40);
@@ -26,7 +32,7 @@ final class DemoFleet {
     private final Map<String, LinkProxy> radios = new LinkedHashMap<>();
 
     /** @param webOrigin the site whose pages may call the replicas */
-    DemoFleet(LocalFleet fleet, String webOrigin) throws IOException {
+    DemoFleet(LocalFleet fleet, String webOrigin, RangeSet scope) throws IOException {
         this.fleet = fleet;
         this.webOrigin = webOrigin;
         ReplicaSpec first = spec("depot-1", Role.DEPOT);
@@ -37,12 +43,18 @@ final class DemoFleet {
         addTrain("train-2", second);
         addTrain("train-3", second);
         addTrain("train-4", second);
+        addTrain(SCOPED, first);
+        replica(SCOPED).respecify(spec -> spec.withScope(scope));
         introduce(replica("train-3"), replica("train-4"));
         introduce(replica("train-4"), replica("train-3"));
     }
 
     List<ReplicaProcess> replicas() {
         return fleet.replicas();
+    }
+
+    List<ReplicaProcess> fullReplicas() {
+        return replicas().stream().filter(replica -> !replica.spec().name().equals(SCOPED)).toList();
     }
 
     ReplicaProcess replica(String name) {

@@ -1,14 +1,14 @@
 package tideline.lab.demo;
 
+import static tideline.lab.demo.DemoFleet.SCOPED;
+import tideline.record.range.RangeSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import tideline.lab.fleet.Fingerprint;
 import tideline.lab.fleet.ReplicaProcess;
@@ -21,6 +21,7 @@ final class DemoScript {
     private static final long PATIENCE_MILLIS = 60_000;
     private static final String DEFECT = "/v1/records/defects/cracked-rail";
     private static final String SHARED_DEFECT = "/v1/records/defects/loose-fishplate";
+    private static final String DIVERTED_DEFECT = "/v1/records/defects/fallen-branch";
 
     private final DemoFleet railway;
     private final Traffic traffic;
@@ -42,17 +43,21 @@ final class DemoScript {
                 "neighbours did not link");
         traffic.start();
         announce(
-                "Everyone writes. Depots keep their log for %d s. train-1 enters a %d s tunnel, and train-2 a %d s one."
+                "Everyone writes. Depots keep their log for %d s. train-1 and train-5 enter a %d s tunnel, and train-2 a %d s one."
                         .formatted(DemoFleet.RETENTION_SECONDS, SHORT_TUNNEL_SECONDS, LONG_TUNNEL_SECONDS));
         long enteredMillis = System.currentTimeMillis();
         railway.radio("train-1").cut();
         railway.radio("train-2").cut();
+        railway.radio(SCOPED).cut();
         disagree();
+        writeOutsideScope();
         shareInTunnel();
-        leaveTunnel(
+        long fullBytes = leaveTunnel(
                 "train-1",
                 enteredMillis + SHORT_TUNNEL_SECONDS * 1000L,
                 "The log covers its gap: it needs just the missing writes.");
+        long scopedBytes = leaveTunnel(SCOPED, 0, "Its scope is a twentieth of the records, so it needs only their writes.");
+        tell(SCOPED, "caught up with %,d kB, where train-1 took %,d kB".formatted(scopedBytes / 1000, fullBytes / 1000));
         leaveTunnel(
                 "train-2",
                 enteredMillis + LONG_TUNNEL_SECONDS * 1000L,
@@ -64,6 +69,12 @@ final class DemoScript {
     private void disagree() throws IOException, InterruptedException {
         patch("train-1", DEFECT, "{\"status\":\"repaired\",\"crew\":7}");
         patch("train-2", DEFECT, "{\"status\":\"worse\",\"severity\":5}");
+    }
+
+    private void writeOutsideScope() throws IOException, InterruptedException {
+        patch(SCOPED, DIVERTED_DEFECT, "{\"status\":\"open\"}");
+        tell(SCOPED, "logs a defect outside its scope. Asked for it, it answers %d, and never 404"
+                .formatted(railway.replica(SCOPED).api().get(DIVERTED_DEFECT).status()));
     }
 
     private void shareInTunnel() throws IOException, InterruptedException {
@@ -91,14 +102,17 @@ final class DemoScript {
         pair.forEach(train -> railway.radio(train).heal());
     }
 
-    private void leaveTunnel(String train, long atMillis, String need) throws IOException, InterruptedException {
+    /** Returns the bytes that it received until it was current. */
+    private long leaveTunnel(String train, long atMillis, String need) throws IOException, InterruptedException {
         while (System.currentTimeMillis() < atMillis) {
             watch();
         }
         announce("%s leaves its tunnel with %,d writes of its own. %s"
                 .formatted(train, status(train).path("unsent_writes").asLong(), need));
+        long bytesBefore = status(train).at("/received/bytes").asLong();
         railway.radio(train).heal();
         watchUntilCurrent(train);
+        return status(train).at("/received/bytes").asLong() - bytesBefore;
     }
 
     private boolean compare() throws IOException, InterruptedException {
@@ -109,15 +123,16 @@ final class DemoScript {
                     "/v1/records/logbook/" + replica.spec().name(),
                     "{\"done\":true}"));
         }
-        Set<Fingerprint> distinct = new HashSet<>();
+        boolean isIdentical = true;
         for (ReplicaProcess replica : railway.replicas()) {
             for (String tag : lastTags) {
                 replica.api()
-                        .get("/v1/records/logbook?timeout=60s&wait_for=" + tag)
+                        .get("/v1/status?timeout=60s&wait_for=" + tag)
                         .json();
             }
-            Fingerprint data = replica.api().fingerprint();
-            distinct.add(data);
+            RangeSet held = replica.api().heldScope();
+            Fingerprint data = replica.api().fingerprint(held);
+            isIdentical &= data.equals(railway.replica("depot-1").api().fingerprint(held));
             tell(
                     replica.spec().name(),
                     "%,d records, whose export hashes to %s".formatted(data.records(), data.hash()));
@@ -125,8 +140,8 @@ final class DemoScript {
         announce(
                 "In the tunnels, both trains edited one defect. Every field survived, and the clash is kept as a conflict:");
         System.out.println("  " + railway.replica("train-3").api().get(DEFECT).json());
-        announce(distinct.size() == 1 ? "All replicas hold identical data." : "THE REPLICAS DIFFER.");
-        return distinct.size() == 1;
+        announce(isIdentical ? "All replicas hold identical data, train-5 within its scope." : "THE REPLICAS DIFFER.");
+        return isIdentical;
     }
 
     private void watchUntilCurrent(String name) throws IOException, InterruptedException {

@@ -12,7 +12,6 @@ import tideline.record.Edit;
 
 /** The railway workload, shared evenly among the replicas. */
 final class Traffic {
-    private static final int ASSETS = 100_000;
     private static final int BATCHES_PER_SECOND = 10;
 
     private final List<FixedRateCalls> clients = new ArrayList<>();
@@ -21,9 +20,9 @@ final class Traffic {
     private final Workload workload;
     private final int batchWrites;
 
-    Traffic(List<ReplicaProcess> replicas, long seed, int writesPerSecond) {
+    Traffic(List<ReplicaProcess> replicas, Workload workload, int writesPerSecond) {
         this.replicas = replicas;
-        this.workload = new Workload(seed, ASSETS);
+        this.workload = workload;
         this.batchWrites = Math.clamp(writesPerSecond / BATCHES_PER_SECOND / replicas.size(), 1, 10_000);
     }
 

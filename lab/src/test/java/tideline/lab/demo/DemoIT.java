@@ -25,6 +25,7 @@ class DemoIT {
         assertFalse(story.contains("train-1  current, by way of a snapshot"), story);
         assertTrue(story.contains("repaired") && story.contains("worse"), story);
         assertTrue(story.contains("train-4  sees the defect that train-3 logged"), story);
+        assertTrue(story.contains("it answers 421") && story.contains("train-5  caught up with"), story);
         assertFalse(Files.exists(Path.of(story.replaceFirst("(?s).*? in (\\S+) \\(seed.*", "$1"))), story);
     }
 }
