@@ -65,7 +65,12 @@ public record FleetStatus(
             scope = scope == null ? List.of("*") : List.copyOf(scope);
         }
 
-        public Health(@Nullable Long certificateExpirySeconds, long diskUsableBytes, long diskTotalBytes, boolean diskFull, boolean damaged) {
+        public Health(
+                @Nullable Long certificateExpirySeconds,
+                long diskUsableBytes,
+                long diskTotalBytes,
+                boolean diskFull,
+                boolean damaged) {
             this(certificateExpirySeconds, diskUsableBytes, diskTotalBytes, diskFull, damaged, List.of("*"));
         }
     }

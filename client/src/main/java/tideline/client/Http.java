@@ -243,7 +243,8 @@ final class Http implements AutoCloseable {
         try {
             ClassicHttpResponse response = accepted(
                     request, key == null ? sendOnce(request, HttpClientContext.create()) : sendKeyed(request, key));
-            return new Answer(response.getCode(), readAndClose(response), entityTagOf(response), isOutsideScope(response));
+            return new Answer(
+                    response.getCode(), readAndClose(response), entityTagOf(response), isOutsideScope(response));
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }

@@ -61,7 +61,9 @@ final class ScopeChange {
         boolean hasRows = !store.applied().isEmpty();
         Scope kept = hasRows ? wanted.intersect(store.scope()) : wanted;
         // The store may have been lost, or put back from a copy. If the file is damaged, the store must speak for both.
-        if (before != null && !storage.log().extent().newest().isEmpty() && !(hasRows && before.equals(SavedScope.UNREADABLE))) {
+        if (before != null
+                && !storage.log().extent().newest().isEmpty()
+                && !(hasRows && before.equals(SavedScope.UNREADABLE))) {
             kept = kept.intersect(before.logged());
         }
         requireAllowed(config, kept);
@@ -90,7 +92,8 @@ final class ScopeChange {
             if (!Log.exists(log)) {
                 Quarantine.bequeath(retired, folder.log());
                 // Or an earlier log in salvage/ would be taken for its predecessor.
-                Log.open(log, new Lineage(), LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE)).close();
+                Log.open(log, new Lineage(), LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE))
+                        .close();
             }
             FileTrees.delete(folder.store());
             FileTrees.delete(folder.indexes());
@@ -138,9 +141,10 @@ final class ScopeChange {
                     .formatted(kept));
         }
         if (config.replica().hasNeighbours()) {
-            throw new StartupException(("the data folder holds only the scope [%s], and neighbours serve each other every"
-                            + " record. Run it without --neighbour until it is current")
-                    .formatted(kept));
+            throw new StartupException(
+                    ("the data folder holds only the scope [%s], and neighbours serve each other every"
+                                    + " record. Run it without --neighbour until it is current")
+                            .formatted(kept));
         }
     }
 }

@@ -1,6 +1,5 @@
 package tideline.server;
 
-import tideline.server.api.call.ScopeStatus;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,6 +37,7 @@ import tideline.server.api.auth.CrossOrigin;
 import tideline.server.api.auth.UserDirectory;
 import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.call.ScopeStatus;
 import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.records.OwedByCopies;
 import tideline.server.api.records.PutsWhileRestoring;
@@ -468,7 +468,10 @@ public final class Server implements AutoCloseable {
                 : folder.quarantine().hasStoreInTheWay();
         boolean isRestoring = replica.state() == ReplicaState.RESTORING;
         boolean reserved = stored.raiseFormat(folder) && folder.reserve().refill();
-        return !isRestoring && stored.scope().noteRestored() && folder.quarantine().clearIfSpent() && reserved;
+        return !isRestoring
+                && stored.scope().noteRestored()
+                && folder.quarantine().clearIfSpent()
+                && reserved;
     }
 
     private Metrics.Vitals vitals() {

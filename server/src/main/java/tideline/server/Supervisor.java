@@ -1,8 +1,8 @@
 package tideline.server;
 
-import org.slf4j.event.Level;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import tideline.base.disk.DiskFullException;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.StoreFailedException;
@@ -27,7 +27,8 @@ public final class Supervisor implements AutoCloseable {
         while (true) {
             Throwable failure = server().awaitFailure();
             try {
-                if (!(isStoreDamage(failure) || isMendedByOpening(failure) || failure instanceof ScopeChange.Due) || !restart(failure)) {
+                if (!(isStoreDamage(failure) || isMendedByOpening(failure) || failure instanceof ScopeChange.Due)
+                        || !restart(failure)) {
                     return failure;
                 }
             } catch (StartupException | RuntimeException worse) {
@@ -47,7 +48,8 @@ public final class Supervisor implements AutoCloseable {
     private synchronized boolean restart(Throwable cause) throws StartupException {
         if (running) {
             boolean keepsStore = !isStoreDamage(cause);
-            LOG.atLevel(cause instanceof ScopeChange.Due ? Level.INFO : Level.ERROR).log("{}; starting again{}", cause.getMessage(), keepsStore ? "" : " without it");
+            LOG.atLevel(cause instanceof ScopeChange.Due ? Level.INFO : Level.ERROR)
+                    .log("{}; starting again{}", cause.getMessage(), keepsStore ? "" : " without it");
             running = false;
             server = server.restart(keepsStore);
             running = true;

@@ -39,7 +39,8 @@ class ScopeChangeTest {
         depot = TestServer.depot(dir, "depot-1");
         for (String collection : COLLECTIONS) {
             depot.put(old(collection), "{\"n\":1}").expect(200);
-            depot.put("/v1/indexes/" + collection + "/by-n", "{\"fields\":[\"n\"]}").expect(200);
+            depot.put("/v1/indexes/" + collection + "/by-n", "{\"fields\":[\"n\"]}")
+                    .expect(200);
         }
         tunnel = new Tunnel(depot.listenAddress());
     }
@@ -108,9 +109,12 @@ class ScopeChangeTest {
         awaitCurrent("b c");
         assertEquals(unsent, train.call("PATCH", old("a"), "{\"n\":5}", key).tag());
         assertAgreesWithDepot("b c");
-        assertEquals("{\"n\":5}", depot.get(old("a") + "?wait_for=" + unsent).json().get("body").toString());
+        assertEquals(
+                "{\"n\":5}",
+                depot.get(old("a") + "?wait_for=" + unsent).json().get("body").toString());
         assertEquals(2, count(train, "c"));
-        assertEquals(0, train.get("/v1/conflicts?within=scope").json().get("records").size());
+        assertEquals(
+                0, train.get("/v1/conflicts?within=scope").json().get("records").size());
     }
 
     @ParameterizedTest
@@ -147,7 +151,8 @@ class ScopeChangeTest {
                 asTrain.security());
 
         for (Config config : List.of(asDepot, asNeighbour)) {
-            String refusal = assertThrows(StartupException.class, () -> new TestServer(config)).getMessage();
+            String refusal = assertThrows(StartupException.class, () -> new TestServer(config))
+                    .getMessage();
             assertTrue(refusal.contains("only the scope [a]"), refusal);
         }
         tunnel.enter();
@@ -160,7 +165,9 @@ class ScopeChangeTest {
         String last = depot.put("/v1/records/z/last", "{}").tag();
         depot.get("/v1/me?timeout=60s&wait_for=" + own).expect(200);
         String digest = "/v1/digest?timeout=60s&wait_for=" + last + "&scope=" + ranges.replace(" ", "&scope=");
-        assertEquals(depot.get(digest).expect(200).text(), train.get(digest).expect(200).text());
+        assertEquals(
+                depot.get(digest).expect(200).text(),
+                train.get(digest).expect(200).text());
     }
 
     private void writeToEach(String id) throws Exception {
@@ -172,7 +179,11 @@ class ScopeChangeTest {
     /** By an index. */
     private static int count(TestServer replica, String collection) throws Exception {
         String query = "{\"collection\":\"" + collection + "\",\"count\":true,\"selector\":{\"n\":{\"$gt\":0}}}";
-        return replica.call("POST", "/v1/query", query).expect(200).json().get("count").asInt();
+        return replica.call("POST", "/v1/query", query)
+                .expect(200)
+                .json()
+                .get("count")
+                .asInt();
     }
 
     private void startCurrent(String ranges) throws Exception {
@@ -199,7 +210,8 @@ class ScopeChangeTest {
     }
 
     private Config config(String ranges) {
-        return TestServer.config(dir, "train-1", Role.TRAIN, Security.LOOPBACK_ONLY, tunnel.address()).withScope(scope(ranges));
+        return TestServer.config(dir, "train-1", Role.TRAIN, Security.LOOPBACK_ONLY, tunnel.address())
+                .withScope(scope(ranges));
     }
 
     private static Scope scope(String ranges) {

@@ -1,20 +1,20 @@
 package tideline.store;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import tideline.base.disk.FileTrees;
-import java.util.Base64;
-import java.util.Random;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.store.TestReplica.put;
 
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
 import tideline.record.Edit;
 import tideline.record.Field;

@@ -21,8 +21,8 @@ import tideline.sync.host.FeatureLevel;
 
 /** The fleet as a summary, and a table with the most urgent first. */
 final class FleetReport {
-    private static final List<String> HEADINGS =
-            List.of("REPLICA", "STANDING", "DEPOT", "RELEASE", "LAST HEARD", "LACKS", "UNSENT", "FALLS OFF THE LOG", "SCOPE");
+    private static final List<String> HEADINGS = List.of(
+            "REPLICA", "STANDING", "DEPOT", "RELEASE", "LAST HEARD", "LACKS", "UNSENT", "FALLS OFF THE LOG", "SCOPE");
 
     /** Most urgent first. */
     private enum Standing {
@@ -72,7 +72,8 @@ final class FleetReport {
         lines.add("");
         var rows = new ArrayList<>(List.of(HEADINGS));
         replicas.stream().sorted(URGENCY).limit(mostRows).forEach(replica -> rows.add(cells(replica)));
-        boolean isAnyScoped = replicas.stream().anyMatch(replica -> !scopeOf(replica).isEmpty());
+        boolean isAnyScoped =
+                replicas.stream().anyMatch(replica -> !scopeOf(replica).isEmpty());
         lines.addAll(aligned(rows, HEADINGS.size() - (isAnyScoped ? 0 : 1)));
         if (replicas.size() > mostRows) {
             lines.add("and " + HumanText.count(replicas.size() - mostRows) + " more; --all lists them");
@@ -130,10 +131,13 @@ final class FleetReport {
     }
 
     private static String scopeOf(Entry replica) {
-        if (!(replica.health() instanceof FleetStatus.Health health) || health.scope().contains("*")) {
+        if (!(replica.health() instanceof FleetStatus.Health health)
+                || health.scope().contains("*")) {
             return "";
         }
-        return health.scope().isEmpty() ? "none yet" : String.join(", ", health.scope()).replace('\n', '\uFFFD');
+        return health.scope().isEmpty()
+                ? "none yet"
+                : String.join(", ", health.scope()).replace('\n', '\uFFFD');
     }
 
     private static String release(Entry replica) {

@@ -1,6 +1,5 @@
 package tideline.lab.demo;
 
-import tideline.lab.workload.Workload;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.SecureRandom;
@@ -11,6 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tideline.lab.fleet.Api;
 import tideline.lab.fleet.LocalFleet;
+import tideline.lab.workload.Workload;
 
 /** {@code tideline demo}. */
 @Command(
@@ -33,12 +33,14 @@ public final class DemoCommand implements Callable<Integer> {
         long seed = new SecureRandom().nextLong(1L << 48);
         try (CrewSite site = new CrewSite();
                 LocalFleet fleet = new LocalFleet()) {
-            System.out.printf("Starting seven replicas, each its own process, in %s (seed %d).%n", fleet.folder(), seed);
+            System.out.printf(
+                    "Starting seven replicas, each its own process, in %s (seed %d).%n", fleet.folder(), seed);
             fleet.closeOnExit();
             var workload = new Workload(seed, ASSETS);
             DemoFleet railway = new DemoFleet(fleet, site.origin(), workload.stretches(DemoFleet.SHARE_IN_SCOPE));
             fleet.startAll();
-            boolean identical = new DemoScript(railway, new Traffic(railway.fullReplicas(), workload, writesPerSecond)).make();
+            boolean identical =
+                    new DemoScript(railway, new Traffic(railway.fullReplicas(), workload, writesPerSecond)).make();
             if (stay) {
                 openToCrews(railway, site);
                 suggest(railway, site);

@@ -1,6 +1,5 @@
 package tideline.lab.demo;
 
-import tideline.record.range.RangeSet;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import tideline.lab.fleet.LocalFleet;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
+import tideline.record.range.RangeSet;
 import tideline.sync.model.Role;
 import tideline.testkit.link.LinkProxy;
 import tideline.testkit.link.LinkShape;
@@ -54,7 +54,9 @@ final class DemoFleet {
     }
 
     List<ReplicaProcess> fullReplicas() {
-        return replicas().stream().filter(replica -> !replica.spec().name().equals(SCOPED)).toList();
+        return replicas().stream()
+                .filter(replica -> !replica.spec().name().equals(SCOPED))
+                .toList();
     }
 
     ReplicaProcess replica(String name) {

@@ -1,7 +1,7 @@
 package tideline.lab.demo;
 
 import static tideline.lab.demo.DemoFleet.SCOPED;
-import tideline.record.range.RangeSet;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import tideline.lab.fleet.Fingerprint;
 import tideline.lab.fleet.ReplicaProcess;
+import tideline.record.range.RangeSet;
 
 /** The demo's story, told as it happens. All that it says about a replica comes from that replica's HTTP API. */
 final class DemoScript {
@@ -56,8 +57,11 @@ final class DemoScript {
                 "train-1",
                 enteredMillis + SHORT_TUNNEL_SECONDS * 1000L,
                 "The log covers its gap: it needs just the missing writes.");
-        long scopedBytes = leaveTunnel(SCOPED, 0, "Its scope is a twentieth of the records, so it needs only their writes.");
-        tell(SCOPED, "caught up with %,d kB, where train-1 took %,d kB".formatted(scopedBytes / 1000, fullBytes / 1000));
+        long scopedBytes =
+                leaveTunnel(SCOPED, 0, "Its scope is a twentieth of the records, so it needs only their writes.");
+        tell(
+                SCOPED,
+                "caught up with %,d kB, where train-1 took %,d kB".formatted(scopedBytes / 1000, fullBytes / 1000));
         leaveTunnel(
                 "train-2",
                 enteredMillis + LONG_TUNNEL_SECONDS * 1000L,
@@ -73,8 +77,13 @@ final class DemoScript {
 
     private void writeOutsideScope() throws IOException, InterruptedException {
         patch(SCOPED, DIVERTED_DEFECT, "{\"status\":\"open\"}");
-        tell(SCOPED, "logs a defect outside its scope. Asked for it, it answers %d, and never 404"
-                .formatted(railway.replica(SCOPED).api().get(DIVERTED_DEFECT).status()));
+        tell(
+                SCOPED,
+                "logs a defect outside its scope. Asked for it, it answers %d, and never 404"
+                        .formatted(railway.replica(SCOPED)
+                                .api()
+                                .get(DIVERTED_DEFECT)
+                                .status()));
     }
 
     private void shareInTunnel() throws IOException, InterruptedException {
@@ -126,9 +135,7 @@ final class DemoScript {
         boolean isIdentical = true;
         for (ReplicaProcess replica : railway.replicas()) {
             for (String tag : lastTags) {
-                replica.api()
-                        .get("/v1/status?timeout=60s&wait_for=" + tag)
-                        .json();
+                replica.api().get("/v1/status?timeout=60s&wait_for=" + tag).json();
             }
             RangeSet held = replica.api().heldScope();
             Fingerprint data = replica.api().fingerprint(held);

@@ -1,7 +1,8 @@
 package tideline.lab.usage;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -16,8 +17,12 @@ class ScopedPageIT {
         try (var browser = new Browser();
                 var fleet = SmallFleet.start(1, "--scope", "defects/<b>")) {
             SmallFleet.Train train = fleet.trains().getFirst();
-            assertFalse(train.client().write(List.of(Edit.put("defects", "<b>1", Map.of()))).outsideScope());
-            assertTrue(train.client().write(List.of(Edit.put("defects", "other", Map.of()))).outsideScope());
+            assertFalse(train.client()
+                    .write(List.of(Edit.put("defects", "<b>1", Map.of())))
+                    .outsideScope());
+            assertTrue(train.client()
+                    .write(List.of(Edit.put("defects", "other", Map.of())))
+                    .outsideScope());
 
             browser.open(train.process().api().url() + "/#records");
             browser.awaitText("#state-meaning", "holds only defects/<b>");

@@ -3,11 +3,11 @@ package tideline.lab.usage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
-import com.fasterxml.jackson.databind.JsonNode;
 import org.junit.jupiter.api.Test;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
@@ -19,7 +19,8 @@ class ScopedTrainIT extends BusyFleet {
     private static final List<String> FIRST = List.of("defects/depot-2-1..depot-2-3", "defects/train-1-1..train-1-3");
     private static final List<String> SECOND = List.of("defects/depot-2-3..depot-2-7", "defects/train-1-3..train-1-7");
 
-    private final CertificateAuthority authority = CertificateAuthority.create(fleet.folder().resolve("certs"), "fleet");
+    private final CertificateAuthority authority =
+            CertificateAuthority.create(fleet.folder().resolve("certs"), "fleet");
     private final ReplicaSpec first = fleet.spec("depot-1", Role.DEPOT).withTls(authority);
     private final ReplicaSpec second = fleet.spec("depot-2", Role.DEPOT).withTls(authority);
     private final ReplicaProcess home = fleet.add(dialling(first, second));
@@ -82,17 +83,28 @@ class ScopedTrainIT extends BusyFleet {
     }
 
     private void startWith(List<String> scope) throws Exception {
-        train.respecify(_ -> full.withFlags(scope.stream().map(range -> "--scope=" + range).toArray(String[]::new)));
+        train.respecify(_ ->
+                full.withFlags(scope.stream().map(range -> "--scope=" + range).toArray(String[]::new)));
         train.start();
     }
 
     private void awaitCurrent(List<String> scope) throws Exception {
         untilSynced(train);
-        assertEquals(scope, train.api().status().at("/scope/held").valueStream().map(JsonNode::asText).toList());
+        assertEquals(
+                scope,
+                train.api()
+                        .status()
+                        .at("/scope/held")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .toList());
     }
 
     private void assertAgreesWithDepot(List<String> scope) throws Exception {
-        String last = other.api().call("PUT", "/v1/records/notes/last", "{}").path("tag").asText();
+        String last = other.api()
+                .call("PUT", "/v1/records/notes/last", "{}")
+                .path("tag")
+                .asText();
         String digest = "/v1/digest?timeout=60s&wait_for=" + last + "&scope=" + String.join("&scope=", scope);
         assertEquals(other.api().get(digest).json(), train.api().get(digest).json());
         assertTrue(train.api().get(digest).json().path("records").asInt() > 20);

@@ -87,7 +87,10 @@ public final class Scope {
     /** The records in both, or as many of their ranges as a scope may have. */
     public Scope intersect(Scope other) {
         RangeSet both = chosen.intersect(other.chosen);
-        return of(both.isAll() ? both : RangeSet.of(both.ranges().stream().limit(MAX_RANGES).toList()));
+        return of(
+                both.isAll()
+                        ? both
+                        : RangeSet.of(both.ranges().stream().limit(MAX_RANGES).toList()));
     }
 
     /** The chosen ranges, as users write them. */

@@ -1,6 +1,5 @@
 package tideline.server.api;
 
-import tideline.server.api.call.ScopeStatus;
 import static tideline.server.api.auth.Principal.Kind.ROLE;
 import static tideline.server.api.auth.Principal.Kind.USER;
 import static tideline.server.api.auth.Tokens.Access.ADMIN;
@@ -38,6 +37,7 @@ import tideline.server.api.call.Call;
 import tideline.server.api.call.ReadScheduler;
 import tideline.server.api.call.Route;
 import tideline.server.api.call.ScopeCheck;
+import tideline.server.api.call.ScopeStatus;
 import tideline.server.api.feeds.ChangeFeeds;
 import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.files.FileReads;
@@ -195,8 +195,7 @@ public final class HttpApi implements Handler {
         Route route = route(request.method().equals("HEAD") ? "GET" : request.method(), target.path());
         var authorisation =
                 new Authorisation(new Identification(tokens, users, request, route.ticketIn(target)), route.access());
-        var call = new Call(
-                request, target, authorisation, new ScopeCheck(scope, authorisation));
+        var call = new Call(request, target, authorisation, new ScopeCheck(scope, authorisation));
         if (route.access() == PUBLIC) {
             request.markPublic();
         } else {

@@ -118,8 +118,8 @@ final class MessageSpecimens {
             new Message.CheckStore(),
             new Message.StoreChecked(),
             new HealthMessage.OwnHealth(new ReplicaHealth(1L, 2, 3, true, true, null, ReplicaHealth.EVERY_RECORD)),
-            new HealthMessage.HealthChanges(
-                    List.of(new HealthMessage.Entry("a", 1, new ReplicaHealth(null, 2, 3, false, true, null, ReplicaHealth.EVERY_RECORD)))),
+            new HealthMessage.HealthChanges(List.of(new HealthMessage.Entry(
+                    "a", 1, new ReplicaHealth(null, 2, 3, false, true, null, ReplicaHealth.EVERY_RECORD)))),
             new CreditMessage.Credit(1),
             new GatherMessage.Gather(-1, true),
             new GatherMessage.Gathered(-1, ticks().lastTags(), false, List.of()),

@@ -1,6 +1,5 @@
 package tideline.store.memtable;
 
-import tideline.store.row.KeyRanges;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +28,7 @@ import tideline.store.rocks.RowWriter;
 import tideline.store.rocks.RunFile;
 import tideline.store.rocks.StagedFiles;
 import tideline.store.row.KeyRange;
+import tideline.store.row.KeyRanges;
 import tideline.store.row.PackedRun;
 import tideline.store.row.SortedRun;
 import tideline.store.row.StoreListener;
@@ -285,7 +285,8 @@ public final class MemtableSet implements AutoCloseable {
     public void restrictTo(Scope scope) {
         whileIngesting(() -> {
             AppliedMaps applied = contents().applied();
-            if (contents().step() > 0 || !(applied.map().isEmpty() || applied.scope().contains(scope))) {
+            if (contents().step() > 0
+                    || !(applied.map().isEmpty() || applied.scope().contains(scope))) {
                 throw new IllegalStateException("the store is in use, or lacks some of the scope");
             }
             List<KeyRange> dropped = KeyRanges.outside(scope.stored()).stream()

@@ -1,9 +1,9 @@
 package tideline.store.row;
 
-import tideline.record.range.RecordRange;
 import java.util.ArrayList;
 import java.util.List;
 import tideline.record.range.RangeSet;
+import tideline.record.range.RecordRange;
 
 /** A {@link RangeSet} as ranges of rows' keys, in order. */
 public final class KeyRanges {

@@ -1,12 +1,11 @@
 package tideline.store.tombstone;
 
-import tideline.store.row.KeyRanges;
-import java.util.stream.Stream;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
 import tideline.store.memtable.MemtableSet;
@@ -14,6 +13,7 @@ import tideline.store.rocks.DiskView;
 import tideline.store.rocks.OverflowRef;
 import tideline.store.rocks.RangeCompaction;
 import tideline.store.row.KeyRange;
+import tideline.store.row.KeyRanges;
 import tideline.store.row.RowKeys;
 import tideline.store.work.BackgroundTask;
 import tideline.store.work.StoreHost;
@@ -76,7 +76,8 @@ public final class DeletionCompactor implements AutoCloseable {
 
     /** Finds the ranges that a narrower scope has emptied, also where a restart has cut their compactions short. */
     public void planOutsideScope() {
-        for (KeyRange gap : KeyRanges.outside(memtables.contents().applied().scope().stored())) {
+        for (KeyRange gap :
+                KeyRanges.outside(memtables.contents().applied().scope().stored())) {
             Stream.of(gap, OverflowRef.chunksOf(gap))
                     .filter(range -> memtables.readDisk(disk -> disk.bytesIn(range)) >= LEAST_BYTES_OUTSIDE_SCOPE)
                     .forEach(this::plan);

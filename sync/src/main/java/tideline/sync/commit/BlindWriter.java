@@ -1,7 +1,5 @@
 package tideline.sync.commit;
 
-import tideline.sync.model.BlindOutsideScopeException;
-import tideline.record.Merge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -14,6 +12,7 @@ import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
 import tideline.record.Edit;
 import tideline.record.Key;
+import tideline.record.Merge;
 import tideline.record.Precondition;
 import tideline.record.Write;
 import tideline.record.block.Block;
@@ -31,6 +30,7 @@ import tideline.sync.custody.LostWrites;
 import tideline.sync.custody.OutboxWriter;
 import tideline.sync.host.Environment;
 import tideline.sync.model.BlindConditionException;
+import tideline.sync.model.BlindOutsideScopeException;
 import tideline.sync.model.WriteOutcome;
 
 /**
@@ -74,7 +74,8 @@ final class BlindWriter {
         }
         if (requests.stream()
                 .flatMap(request -> request.edits().stream())
-                .anyMatch(edit -> edit.merge() == Merge.KEEP && !env.store().scope().contains(edit.key()))) {
+                .anyMatch(edit ->
+                        edit.merge() == Merge.KEEP && !env.store().scope().contains(edit.key()))) {
             throw new RequestFault(new BlindOutsideScopeException());
         }
         Tag first = nextTag(chance);

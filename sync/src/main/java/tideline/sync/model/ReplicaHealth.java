@@ -53,7 +53,8 @@ public record ReplicaHealth(
                 diskTotalBytes,
                 diskFull || isFull,
                 damaged || isDamaged,
-                damageFoundSeconds, scope);
+                damageFoundSeconds,
+                scope);
     }
 
     /** The free space changes with every write, and every depot hears of each change. So it must move by a tenth. */
@@ -64,7 +65,8 @@ public record ReplicaHealth(
                 before.diskTotalBytes,
                 diskFull,
                 damaged,
-                damageFoundSeconds, scope);
+                damageFoundSeconds,
+                scope);
         return !butForRoom.equals(before)
                 || isDiskLow() != before.isDiskLow()
                 || Math.abs(diskUsableBytes - before.diskUsableBytes) > before.diskUsableBytes / 10;

@@ -24,7 +24,8 @@ public final class WiderScope {
 
     /** @param depotHoldsCover whether a linked depot has all that the train has been sent, and so can refill it */
     public void onTimer(BooleanSupplier depotHoldsCover) {
-        // A busy train always has some unsent write. The outbox keeps those, but a long backlog goes faster from the log.
+        // A busy train always has some unsent write. The outbox keeps those, but a long backlog goes faster from the
+        // log.
         if (!state.isCurrentButForItsScope()) {
             writtenEarlier = confirmations.written();
         } else if (confirmations.isSafe(writtenEarlier) && depotHoldsCover.getAsBoolean()) {

@@ -1,7 +1,7 @@
 package tideline.sync.wire;
 
-import tideline.base.bytes.ByteReader;
 import java.util.List;
+import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.FieldReader;
 import tideline.base.bytes.FieldWriter;
 import tideline.base.bytes.MalformedException;
@@ -83,6 +83,7 @@ public sealed interface HealthMessage extends Message.Tagged {
                 fields.flag(4),
                 fields.flag(5),
                 damageSeconds == 0 ? null : damageSeconds,
-                fields.optional(7, in -> ReplicaHealth.abridged(in.list(ByteReader::string))).orElse(ReplicaHealth.EVERY_RECORD));
+                fields.optional(7, in -> ReplicaHealth.abridged(in.list(ByteReader::string)))
+                        .orElse(ReplicaHealth.EVERY_RECORD));
     }
 }

@@ -14,8 +14,10 @@ import tideline.sync.wire.HealthMessage.Entry;
 class HealthTableTest {
     private static final long NOW = 1_800_000_000_000L;
     private static final String TRAIN = "train-1";
-    private static final ReplicaHealth OLD = new ReplicaHealth(1L, 500, 1000, false, false, null, ReplicaHealth.EVERY_RECORD);
-    private static final ReplicaHealth RENEWED = new ReplicaHealth(2L, 500, 1000, false, false, null, ReplicaHealth.EVERY_RECORD);
+    private static final ReplicaHealth OLD =
+            new ReplicaHealth(1L, 500, 1000, false, false, null, ReplicaHealth.EVERY_RECORD);
+    private static final ReplicaHealth RENEWED =
+            new ReplicaHealth(2L, 500, 1000, false, false, null, ReplicaHealth.EVERY_RECORD);
 
     private final AtomicLong otherWallMillis = new AtomicLong(NOW);
     private final HealthTable first = new HealthTable("depot-1", () -> NOW);

@@ -1,6 +1,5 @@
 package tideline.server.api.admin;
 
-import tideline.sync.model.Role;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import tideline.sync.model.FleetView;
 import tideline.sync.model.FleetView.Retirement;
 import tideline.sync.model.ReplicaHealth;
 import tideline.sync.model.ReplicaStatus;
+import tideline.sync.model.Role;
 
 /** The calls in which a depot tells of the whole fleet. */
 public record FleetCalls(BlockingReplica replica) {
@@ -33,14 +33,19 @@ public record FleetCalls(BlockingReplica replica) {
     public Response list() throws IOException {
         FleetView view = replica.fleetView().orElseThrow(FleetCalls::notADepot);
         Map<String, ReplicaHealth> health = replica.fleetHealth();
-        boolean hasOneDepotForScopes =
-                view.replicas().stream().filter(member -> member.role() == Role.DEPOT).count() == 1
-                        && view.replicas().stream()
-                                .anyMatch(member -> health.get(member.name()) instanceof ReplicaHealth each
-                                        && !each.scope().equals(ReplicaHealth.EVERY_RECORD));
+        boolean hasOneDepotForScopes = view.replicas().stream()
+                                .filter(member -> member.role() == Role.DEPOT)
+                                .count()
+                        == 1
+                && view.replicas().stream()
+                        .anyMatch(member -> health.get(member.name()) instanceof ReplicaHealth each
+                                && !each.scope().equals(ReplicaHealth.EVERY_RECORD));
         List<Row> rows = view.replicas().stream()
-                .map(member ->
-                        new Row(member, health.get(member.name()), HealthWarning.about(health.get(member.name()), hasOneDepotForScopes && member.role() == Role.DEPOT)))
+                .map(member -> new Row(
+                        member,
+                        health.get(member.name()),
+                        HealthWarning.about(
+                                health.get(member.name()), hasOneDepotForScopes && member.role() == Role.DEPOT)))
                 .toList();
         ReplicaStatus status = replica.status();
         var listing = new Listing(

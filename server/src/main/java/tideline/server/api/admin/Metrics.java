@@ -1,6 +1,5 @@
 package tideline.server.api.admin;
 
-import tideline.server.api.call.ScopeStatus;
 import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.toMap;
 
@@ -17,6 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.ReleaseVersion;
 import tideline.files.FileStatus;
+import tideline.server.api.call.ScopeStatus;
 import tideline.server.http.Response;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaHealth;
@@ -83,7 +83,10 @@ public final class Metrics {
             long usableBytes) {
         var out = new Scrape();
         health(status, out);
-        out.gauge("scoped", "1 if it holds only some ranges of records.", scope.held().isAll() ? 0 : 1);
+        out.gauge(
+                "scoped",
+                "1 if it holds only some ranges of records.",
+                scope.held().isAll() ? 0 : 1);
         out.gauge("scope_changing", "1 until it holds all of the ranges that it wants.", scope.isChanging() ? 1 : 0);
         out.gauge("disk_usable_bytes", "Room left on the data folder's disk.", usableBytes);
         scrub(status.scrub(), out);

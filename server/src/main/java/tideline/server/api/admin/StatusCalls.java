@@ -1,16 +1,16 @@
 package tideline.server.api.admin;
 
-import tideline.server.api.call.ScopeStatus;
-import java.util.function.Supplier;
-import java.util.List;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
 import tideline.base.ReleaseVersion;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.files.FileStatus;
 import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
+import tideline.server.api.call.ScopeStatus;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.StateHeader;
 import tideline.server.http.Problem;

@@ -1,6 +1,5 @@
 package tideline.server.api.call;
 
-import java.util.function.Supplier;
 import static java.util.stream.Collectors.joining;
 
 import java.util.HashSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Edit;
 import tideline.record.Key;
@@ -112,7 +112,9 @@ public final class ScopeCheck {
             }
             if (needOf(edit) instanceof String advice) {
                 require(edit.key(), advice);
-            } else if (edit.merge() == Merge.KEEP && edit.salvaged() == null && now.filling().contains(edit.key())) {
+            } else if (edit.merge() == Merge.KEEP
+                    && edit.salvaged() == null
+                    && now.filling().contains(edit.key())) {
                 // It would replace all the values that the new store is about to get.
                 throw notFetched();
             }

@@ -1,6 +1,5 @@
 package tideline.server.api.records;
 
-import tideline.sync.model.BlindOutsideScopeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -32,6 +31,7 @@ import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.model.BlindConditionException;
+import tideline.sync.model.BlindOutsideScopeException;
 import tideline.sync.model.ForeignSalvageException;
 import tideline.sync.model.ParkedOriginalsException;
 import tideline.sync.model.ReplicaState;

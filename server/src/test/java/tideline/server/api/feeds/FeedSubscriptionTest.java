@@ -1,7 +1,5 @@
 package tideline.server.api.feeds;
 
-import tideline.server.api.call.ScopeStatus;
-import tideline.record.range.Scope;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -24,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.record.range.Scope;
 import tideline.server.TestServer;
 import tideline.server.api.auth.Authorisation;
 import tideline.server.api.auth.Caller;
@@ -31,6 +30,7 @@ import tideline.server.api.auth.Tokens.Access;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.ScopeCheck;
+import tideline.server.api.call.ScopeStatus;
 import tideline.server.http.BodyBudget;
 import tideline.server.http.Handler;
 import tideline.server.http.HttpService;
@@ -93,7 +93,11 @@ class FeedSubscriptionTest implements Handler {
     @Override
     public Response handle(Request request) {
         var authorisation = new Authorisation(() -> Caller.anonymous(Access.READ), Access.READ);
-        return feeds.follow(new Call(request, request.target(), authorisation, new ScopeCheck(() -> new ScopeStatus(Scope.ALL, Scope.ALL, Scope.ALL), authorisation)));
+        return feeds.follow(new Call(
+                request,
+                request.target(),
+                authorisation,
+                new ScopeCheck(() -> new ScopeStatus(Scope.ALL, Scope.ALL, Scope.ALL), authorisation)));
     }
 
     @Override
