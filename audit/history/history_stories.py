@@ -11,6 +11,7 @@ from common import attempt, holds, reach
 from fleet import Replica, until
 from history_faults import Rig
 
+FEATURE_LEVEL = 5  # the highest in docs/upgrades.md
 RETENTION = 20
 RESTORE_MBIT = 3  # so that a restore lasts for longer than a bystander may be behind
 SPARES = ("depot-4", "train-6")
@@ -120,8 +121,8 @@ def upgrade(rig: Rig) -> Iterator[None]:
         with undisturbed(rig, f"{node.name} is upgraded", node), node.busy:
             rig.upgrade(node, gently=True)
             rig.operator.see_synced(node)
-    attempt(until, lambda: all(node.status()["feature_level"] >= 3 for node in rig.upgrades), 60, "")
-    rig.history.add({"kind": "compared", "node": "depot-1", "what": "feature level", "wanted": [3] * len(rig.upgrades),
+    attempt(until, lambda: all(node.status()["feature_level"] == FEATURE_LEVEL for node in rig.upgrades), 60, "")
+    rig.history.add({"kind": "compared", "node": "depot-1", "what": "feature level", "wanted": [FEATURE_LEVEL] * len(rig.upgrades),
                      "got": [node.status()["feature_level"] for node in rig.upgrades]})
     time.sleep(10)
     yield

@@ -7,6 +7,7 @@ An event lasts from t0 to t1. Its status is 0 if no answer came, and -1 if the r
 import itertools
 
 from common import *
+from strict_files import number_for_reference
 from strict_scopes import ranges_in
 
 FIELDS = "abc"
@@ -14,7 +15,7 @@ QUERY = dict(selector={"a": {"$gte": 0}}, sort=["a"], limit=1000)
 
 
 def parse(text):
-    return json.loads(text)
+    return json.loads(text, object_hook=number_for_reference if b'"$file"' in text else None)
 
 
 def narrowed(node, url):

@@ -53,7 +53,7 @@ class CounterClients:
         if x < 0.92 or int(id) % 2:
             return line | dict(adds=[field, digit]), {"$inc": {field: sign_of(field) * 4 ** digit}}
         if x < 0.98:
-            op, body = r.choice([("patch", {field: 0}), ("update", {"$unset": {field: ""}})])
+            op, body = r.choice([("patch", {field: 0}), ("update", {"$set": {field: 0}}), ("update", {"$unset": {field: ""}})])
             return line | dict(op=op, removes=[field, EVERY]), body
         return line | dict(op="delete", removes=[EVERY, EVERY]), None
 

@@ -13,6 +13,7 @@ FAULT_SETS = {  # methods of Faults, each listed as often as it should be drawn
     "disks": ["wipe", "backup", "copy"],
     "damage": ["damage_log", "damage_store", "damage_outbox"],
     "clocks": ["clock"] * 2,
+    "rot": ["rot_files"] * 4,
     "rescope": ["rescope"] * 4,
 }
 NEED_ROOT = {"power", "full"}
@@ -208,6 +209,16 @@ class Faults:
         with self.new_disk(node, r):
             node.wipe()
             command("restore", self.backup_of(node), "--data", node.data)
+
+    def rot_files(self, node, r):
+        """Spoils some of the copies that depot-1 keeps, while it runs. No other depot's rot, so each has a sound copy."""
+        depot = self.fleet.named["depot-1"]
+        largest = sorted(files(depot, "*.kept").items(), key=lambda item: -item[1])[:200]
+        for file, size in r.sample(largest, min(10, len(largest))):
+            with contextlib.suppress(OSError), open(file, "r+b") as copy:
+                self.note("rotted", depot, hash="sha256:" + file.name[:64])
+                copy.seek(r.randrange(max(1, size - 8)))
+                copy.write(r.randbytes(min(8, size)))
 
     def damage(self, node, pattern, r):
         if found := sorted(file for file, size in files(node, pattern).items() if size):

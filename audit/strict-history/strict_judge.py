@@ -5,6 +5,7 @@ A rule begins with the ids of its promises in audit/history/PROMISES.md. Those a
 from collections import Counter
 
 from strict_counters import CounterRules
+from strict_files import FileRules
 from strict_replay import *
 from strict_scopes import ScopeRules
 
@@ -26,6 +27,7 @@ class Judge:
         self.check_feeds()
         self.check_rests()
         self.scopes.check()
+        FileRules(self).check()
 
     def must(self, rule, holds, *why):
         self.counts[rule] += 1

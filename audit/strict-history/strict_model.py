@@ -80,14 +80,14 @@ class Model:
         self.must = must
         self.requests = defaultdict(list)  # by request: the tries that were saved, or may have been
         self.polls = defaultdict(list)  # by disk: the newest maps that it gave
-        self.damaged, disks = {}, {}  # by disk: when it was first damaged
+        self.damaged, disks = {}, {}  # by disk: when it was first damaged, or given new ranges, which it fetches as after damage
         self.scopes = defaultdict(list)  # by replica: all that it was started with
         self.clocks_are_right = not any(e["kind"] == "clock" for e in events)
         for e in events:
             if e["kind"] == "start":
                 disks[e["node"]] = disk_of(e)
                 self.scopes[e["node"]] += [e["scope"]] * (e["scope"] not in self.scopes[e["node"]])
-            if e["kind"] == "damaged":
+            if e["kind"] in ("damaged", "rescoped"):
                 self.damaged.setdefault(disks[e["node"]], e["t1"])
             if e["kind"] == "write" and e["status"] in (0, 200, 202, 500):
                 self.requests[e["request"]].append(e)

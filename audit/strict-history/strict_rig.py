@@ -8,6 +8,7 @@ from rogue import secure
 from strict_clients import Clients
 from strict_counters import CounterClients
 from strict_faults import FAULT_SETS, NEED_ROOT, Faults
+from strict_files import GRACE, FileClients
 from strict_scopes import SCOPES
 
 D, T = "depot-{}".format, "train-{}".format
@@ -42,7 +43,7 @@ def scope_flags(node):
 
 
 def agree(fleet, deadline):
-    """Waits until the full replicas are equal, and the scoped trains equal them within their scopes. Returns the seconds that took."""
+    """Waits until the full replicas are equal, the scoped trains equal them within their scopes, and files are in place. Returns the seconds that took."""
     began, full = now(), copy.copy(fleet)
     full.replicas = [node for node in fleet.replicas if not node.scope]
 
@@ -55,6 +56,8 @@ def agree(fleet, deadline):
     full.converge(deadline - now())
     for node in (node for node in fleet.replicas if node.scope):
         until(lambda: equals_a_depot(node), deadline - now(), f"{node.name} did not equal a depot", 0.2)
+    until(lambda: not any((s := node.status()).get("unsent_files") or s.get("underreplicated_files") for node in fleet.replicas),
+          deadline - now(), "the files were not in place", 0.5)
     return now() - began
 
 
@@ -62,7 +65,7 @@ class Rig:
     def __init__(self, fleet, options):
         self.fleet, self.nodes, self.options, self.random = fleet, fleet.replicas, options, random.Random(options.seed)
         self.clients = Clients(fleet, options.seed)
-        self.clients.more = [kind(self.clients) for name, kind in dict(counters=CounterClients).items() if name in options.features]
+        self.clients.more = [kind(self.clients) for name, kind in dict(counters=CounterClients, files=FileClients).items() if name in options.features]
         self.faults = Faults(fleet, self.clients.note, BALLAST_MBIT * options.ballast)
         self.serve, fleet.processes.serve = fleet.processes.serve, self.launch
         if options.tls:
@@ -150,6 +153,7 @@ class Rig:
 
 def record(options, folder):
     flags = ["--fleet", "strict"] + ["--log-retention", "10s", "--reclaim-after", "10s"] * options.short
+    flags += ["--file-grace", f"{GRACE}s"] * ("files" in options.features)
     layout = [(name, name.partition("-")[0], dials) for name, dials in LAYOUTS[options.layout].items()]
     folder.mkdir(parents=True, exist_ok=True)
     with Fleet(layout, flags=flags) as fleet:

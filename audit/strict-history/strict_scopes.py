@@ -45,11 +45,18 @@ class ScopeRules:
         self.changes, self.rests = judge.of("rescoped"), [e["t1"] for e in judge.of("rest")]
 
     def may_await_ranges(self, e):
-        """Whether this is a 503 for a range that the train has been given since the fleet last rested."""
+        """Whether this is a 503 from a train that has been given new ranges since the fleet last rested.
+
+        It is for those ranges, or for any request that needs a record while the train replaces its store."""
         rested = max((t for t in self.rests if t < e["t0"]), default=0)
         earlier = [c["was"] for c in self.changes if c["node"] == e["node"] and rested < c["t1"] < e["t1"]]
         is_of_many = e["kind"] != "write" and "id" not in e
-        return e["status"] == 503 and "scope" in str(e["got"]) and any(is_of_many or is_beyond(e, scope) for scope in earlier)
+        if e["status"] != 503 or not earlier:
+            return False
+        if e["state"] == "restoring":
+            kept = lambda line: all(includes(scope, key_of(line)) for scope in [e["scope"], *earlier])
+            return e["kind"] != "write" or any(needs_record(e, line) or line["merge"] == "keep" and not kept(line) for line in e["lines"])
+        return "scope" in str(e["got"]) and any(is_of_many or is_beyond(e, scope) for scope in earlier)
 
     def excuses(self, e):
         return e["status"] == 421 and is_beyond(e, e["scope"]) or self.may_await_ranges(e)
@@ -74,7 +81,7 @@ class ScopeRules:
         judge, where = self.judge, (e["node"], e["kind"], e["t0"], e["url"], e["status"])
         is_retry = e["kind"] == "write" and judge.first_sent[e["request"]] < e["t0"]
         if e["kind"] == "beyond" or is_beyond(e, e["scope"]) and not is_retry:
-            may_fail_first = judge.may_lack_data(e) or e["kind"] == "write" and (judge.may_lack_key(e) or judge.may_lack_room(e))
+            may_fail_first = judge.may_lack_data(e) or e["kind"] == "write" and self.may_await_ranges(e) or e["kind"] == "write" and (judge.may_lack_key(e) or judge.may_lack_room(e))
             self.must("D93 what needs an outside record gets 421", e["status"] == 421 or may_fail_first or e.get("wait") and e["status"] == 503, *where)
         elif e["kind"] == "write" and e["status"] in (200, 202) and not is_retry:
             is_outside = not all(includes(e["scope"], key_of(line)) for line in e["lines"])

@@ -225,6 +225,25 @@ def pull_a_later_addition(h):
     change_after_the_end(h, dict(removes=[SET, 1]), dict(adds=[SET, 1]), dict(body={SET: []}))
 
 
+# Files
+
+def serve_a_wrong_byte(h):
+    answered(h, "file")[0]["sha256"] = "0" * 64
+
+
+def serve_a_cut_upload(h):
+    answered(h, "file")[0]["n"] = next(e["n"] for e in h if e["kind"] == "cut-upload")
+
+
+def lose_every_file(h):
+    for e in (e for e in h if e["kind"] == "file" and "due" in e):
+        e.update(status=503, got="", retry="1", whole=False)
+
+
+def reclaim_too_early(h):
+    answered(h, "file")[0].update(status=410, got="")
+
+
 SPOILERS = {  # each with words from the rule that must catch it
     lose_everywhere: "kept", lose_a_record: "stays", lose_an_update: "stays", erase_own_conflict: "shown stays",
     revive_at_rest: "is gone", revive_once: "is gone", skip_in_a_feed: "feed is in order", repeat_in_a_feed: "feed is in order",
@@ -241,6 +260,7 @@ FEATURES_SPOILERS = {
         lose_an_increment: "counts until", count_twice: "counts once", pull_a_later_addition: "counts until",
         survive_a_reset: "cancelled change is gone", survive_a_pull: "cancelled change is gone",
     },
+    "files": {serve_a_wrong_byte: "wrong byte", serve_a_cut_upload: "neither cut", lose_every_file: "file is kept", reclaim_too_early: "file is served"},
 }
 
 
