@@ -56,6 +56,13 @@ class RandomRunTest {
         assertEquals(List.of(), Simulation.FILES.missedBy(seeds.milestones()));
     }
 
+    @ParameterizedTest
+    @CsvSource({"SCOPES, 40", "SCOPES_AND_REVOCATIONS, 16", "SCOPES_AND_DAMAGE, 32"})
+    void everyPromiseHoldsWithScopedTrains(Simulation simulation, int count) {
+        SeedBatch seeds = passing(simulation, 1, isCi() ? count : count / 4);
+        assertTrue(seeds.milestones().of(Milestone.PARCEL_FROM_SCOPED_TRAIN) > 0);
+    }
+
     @EnabledIf("isCi")
     @ParameterizedTest
     @CsvSource({"PROTOCOL, 50", "REVOCATIONS, 20", "DAMAGE, 30"})
