@@ -20,11 +20,7 @@ export const isOnPeer = ({ waitFor }: SaveOptions, { status }: Response) => wait
  * Never sent twice: a second copy would be a new write, and could replace somebody's newer value. But a browser resends
  * a request, unseen, if its connection is reset. So it carries a key, by which the replica knows the copy.
  */
-export async function save(
-  http: Http,
-  lines: readonly BatchLine[],
-  options: BatchOptions,
-): Promise<SavedBatch> {
+export async function save(http: Http, lines: readonly BatchLine[], options: BatchOptions): Promise<SavedBatch> {
   requireKnown(options, [...MERGE_OPTIONS, "idempotencyKey", "keyCreated"]);
   const { merge, signal } = options;
   const query = { merge, ...waitingToWrite(options) };
