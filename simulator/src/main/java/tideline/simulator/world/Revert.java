@@ -1,5 +1,8 @@
 package tideline.simulator.world;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -46,6 +49,10 @@ public final class Revert {
     private final List<SimulatedProcess> awaited = new ArrayList<>();
     private final Map<Tag, Key> tagged = new HashMap<>();
     private final boolean usesCounter;
+
+    /** Now and then a replica comes to its snapshot under another clock. Its writes are then new ones, and count again. */
+    private final Set<Long> clocksBefore = new HashSet<>();
+
     private long requestedSum;
     private long savedSum;
     private long setBackMillis;
@@ -97,7 +104,7 @@ public final class Revert {
     public void increment() {
         long amount = 3 * requestedSum + 1;
         requestedSum += amount;
-        request(machine, List.of(incrementBy(amount)), () -> savedSum |= amount);
+        request(machine, List.of(incrementBy(amount)), _ -> savedSum |= amount);
     }
 
     /** The sum that a replica shows, and then any that are in conflict with it. */
@@ -107,6 +114,7 @@ public final class Revert {
         }
         return Stream.concat(record.body().stream(), record.conflicts().stream().map(Merged.Conflict::field))
                 .map(field -> Long.parseLong(new String(Objects.requireNonNull(field.json()), UTF_8)))
+                .map(sum -> sum - (1 + 4) * Math.max(0L, clocksBefore.size() - 1))
                 .toList();
     }
 
@@ -194,7 +202,10 @@ public final class Revert {
         }
         if (!before.isEmpty()) {
             // The stamps of a second commit would depend on how long the disk took over the first.
-            request(machine, before, () -> savedSum |= usesCounter ? 1 + 4 : 0);
+            request(machine, before, first -> {
+                savedSum |= usesCounter ? 1 + 4 : 0;
+                clocksBefore.add(first.clock());
+            });
         }
     }
 
@@ -225,10 +236,10 @@ public final class Revert {
     }
 
     private void request(Machine writer, List<Edit> edits) {
-        request(writer, edits, () -> {});
+        request(writer, edits, _ -> {});
     }
 
-    private void request(Machine writer, List<Edit> edits, Runnable onSaved) {
+    private void request(Machine writer, List<Edit> edits, Consumer<Tag> onSaved) {
         SimulatedProcess process = writer.process();
         awaited.add(process);
         writer.loop()
@@ -240,7 +251,7 @@ public final class Revert {
                         for (int i = 0; i < edits.size(); i++) {
                             noteSaved(edits.get(i).key(), tags.get(i));
                         }
-                        onSaved.run();
+                        onSaved.accept(tags.getFirst());
                     }
                 }));
     }
