@@ -1,6 +1,6 @@
 # W66. A blind reset keeps increments that it had seen
 
-Status: mended
+Status: partly mended
 
 Found by: the author of the counters, in the unreleased work.
 

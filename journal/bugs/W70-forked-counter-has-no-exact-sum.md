@@ -1,6 +1,6 @@
 # W70. A counter that both sets of a fork add to may have no exact sum
 
-Status: mended
+Status: partly mended
 
 Found by: the author of the counters, in the unreleased work.
 
