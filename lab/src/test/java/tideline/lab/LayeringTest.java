@@ -89,6 +89,27 @@ class LayeringTest {
         assertEquals(List.of(), repeated);
     }
 
+    /** The rest of sync may ask whether a replica has a scope, but not which records are in it. */
+    @ArchTest
+    static final ArchRule fewPackagesOfSyncKnowOfRanges = noClasses()
+            .that()
+            .resideInAPackage("tideline.sync..")
+            .and()
+            .resideOutsideOfPackages(
+                    "..sync.wire",
+                    "..sync.link",
+                    "..sync.host",
+                    "..sync.slice",
+                    "..sync.snapshot..",
+                    "..sync.scrub",
+                    "..sync.catchup",
+                    "..sync.commit",
+                    "..sync.fork",
+                    "..sync.parcel")
+            .should()
+            .dependOnClassesThat()
+            .resideInAPackage("tideline.record.range..");
+
     /** These three gather a record's entries from where they lie. Everyone else is handed a {@code StoredRecord}. */
     @ArchTest
     static final ArchRule largeRecordsStayBehindTheirInterface = noClasses()

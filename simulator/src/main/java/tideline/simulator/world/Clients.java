@@ -158,6 +158,12 @@ public final class Clients {
         WriteSet written = WriteSet.of(tags.stream().mapToInt(ledger::numberOf));
         if (machine.process().isBlind(written)) {
             Violation.unless(machine.state() == ReplicaState.RESTORING, "a write was made blind by a sound replica");
+            Violation.unless(
+                    written.numbers()
+                            .mapToObj(ledger::write)
+                            .allMatch(write -> write.merge() == Merge.LATEST
+                                    || machine.scope().contains(write.key())),
+                    "a blind write outside the scope will replace values that were never seen");
             fleet.milestones().count(Milestone.BLIND_WRITE);
         } else {
             ledger.requireWithin(written, machine.held(), "a write was acknowledged before it was durable");

@@ -1,6 +1,7 @@
 package tideline.sync.commit;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
@@ -53,6 +54,15 @@ final class BlindStamps {
             } catch (StoreDamagedException _) {
                 // Nothing says what that record has had since the start.
             }
+        }
+        if (env.isScoped()) {
+            // Outside the scope a write has seen nothing, so it has nothing to outrank, and must replace nothing.
+            Predicate<Key> isInScope = env.store().scope()::contains;
+            return new Stamped(
+                    edits.stream()
+                            .map(edit -> isInScope.test(edit.key()) ? asKeep(edit) : edit)
+                            .toList(),
+                    chooser.outrankingEach(edits, key -> isInScope.test(key) ? highest : 0, now));
         }
         return new Stamped(
                 edits.stream().map(BlindStamps::asKeep).toList(),

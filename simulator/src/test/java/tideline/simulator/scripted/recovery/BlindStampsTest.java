@@ -12,6 +12,7 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.range.Scope;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 
@@ -104,6 +105,25 @@ class BlindStampsTest extends Script {
         finish();
 
         assertEquals("ann", read(depot, "signal").author());
+    }
+
+    /** As {@code keep}, a depot would take it to replace all that the train's cover names, which the train never saw. */
+    @RepeatedTest(SEEDS)
+    void withoutTheListAWriteOutsideAScopeStaysLatestAndHidesNoLaterOne() {
+        train = fleet.addScopedTrain("scoped", Scope.parse(List.of("defects")), "depot-1");
+        fleet.converge();
+        fleet.network().isolate(train);
+        train.loseStore();
+        train.disk().delete("outbox/far-stamps");
+        train.start();
+
+        save(train, Op.PUT, Merge.LATEST, "signal", EARLIER);
+        fleet.runFor(ofMinutes(5));
+        save(depot, Op.PUT, Merge.LATEST, "signal", LATER);
+        finish();
+
+        assertEquals(List.of(LATER), read(depot, "signal").body());
+        assertEquals(List.of(), read(depot, "signal").conflicts());
     }
 
     private void loseStoreInTunnel() {
