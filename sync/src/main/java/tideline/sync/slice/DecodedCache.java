@@ -11,7 +11,7 @@ import tideline.record.block.DecodedBlock;
 /** The blocks that were last decoded, so that all the streams which pass one together pay for it once. Thread-safe. */
 final class DecodedCache {
     /** Whoever comes while it is being decoded waits for that. */
-    private static final class Entry {
+    private final class Entry {
         final Block block;
         private @Nullable Reference<DecodedBlock> kept;
 
@@ -23,6 +23,7 @@ final class DecodedCache {
             DecodedBlock decoded = kept == null ? null : kept.get();
             if (decoded == null) {
                 decoded = block.decoded();
+                count(block);
                 // Softly, since a small heap has better uses for the memory.
                 kept = new SoftReference<>(decoded);
             }
@@ -32,6 +33,8 @@ final class DecodedCache {
 
     private final WeightedCache<Block, Entry> entries;
 
+    private long uncountedWrites;
+
     DecodedCache(long mostBytes) {
         entries = new WeightedCache<>(
                 new LinkedHashMap<>(), mostBytes, entry -> (long) entry.block.rawBytes() + entry.block.bytes().length);
@@ -39,6 +42,17 @@ final class DecodedCache {
 
     DecodedBlock decoded(Block block) {
         return entryOf(block).decoded();
+    }
+
+    /** How many writes have been decoded since the last call. */
+    synchronized long takeCount() {
+        long writes = uncountedWrites;
+        uncountedWrites = 0;
+        return writes;
+    }
+
+    private synchronized void count(Block decoded) {
+        uncountedWrites += decoded.writeCount();
     }
 
     synchronized void clear() {

@@ -1,7 +1,6 @@
 package tideline.sync.slice;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,19 +11,19 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 
 /**
- * Runs the jobs of many streams, a few at a time. The job that is furthest back in the log goes first. So when cores are
- * short, the streams gather at one position and move on together, and each block is decoded once for all of them.
+ * Runs the jobs of many streams, a few at a time and in turn. But a job gives its turn to any that is a little further back in
+ * the log. So when cores are short, nearby streams gather at one position, and each block is decoded once for all of them.
  */
 final class SliceWorkers {
-    /** A job that has waited so long goes first, so that one long backlog cannot keep the others standing. */
-    private static final long LONGEST_WAIT_MILLIS = 2_000;
+    /** In shortest backlogs. To catch up over so much takes half a second, which is all that a stream is kept waiting for it. */
+    private static final int NEARBY_BACKLOGS = 20;
 
     /** A few seconds of the fleet's writes, or a few of the log's largest blocks. */
-    private static final long CACHED_BYTES_A_THREAD = 16 << 20;
+    private static final long CACHED_BYTES_A_THREAD = 24 << 20;
 
     private static final long IDLE_MILLIS = 5_000;
 
-    private record Job(long position, long queuedMillis, Runnable start) {}
+    private record Job(long position, Runnable start) {}
 
     private final Environment env;
     private final Lane lane;
@@ -43,7 +42,7 @@ final class SliceWorkers {
     }
 
     static SliceWorkers forLiveStreams(Environment env) {
-        return new SliceWorkers(env, Lane.LIVE, 2, 2 * CACHED_BYTES_A_THREAD);
+        return new SliceWorkers(env, Lane.LIVE, 2, CACHED_BYTES_A_THREAD);
     }
 
     /** They leave half of the cores to the depot's other work. */
@@ -64,9 +63,8 @@ final class SliceWorkers {
     /** On the loop, as is {@code then}. */
     <T> void run(long position, Supplier<T> work, Consumer<T> then) {
         waiting.add(new Job(
-                position,
-                env.nowMillis(),
-                () -> env.loop().offload(lane, work, result -> {
+                position, () -> env.loop().offload(lane, work, result -> {
+                    env.counters().writesRepacked += cache.takeCount();
                     // While it still counts as running, so that the stream's next job competes for its place.
                     then.accept(result);
                     running--;
@@ -78,9 +76,11 @@ final class SliceWorkers {
     private void startJobs() {
         usedMillis = env.nowMillis();
         while (running < threads && !waiting.isEmpty()) {
-            Job next = usedMillis - waiting.getFirst().queuedMillis() >= LONGEST_WAIT_MILLIS
-                    ? waiting.getFirst()
-                    : Collections.min(waiting, Comparator.comparingLong(Job::position));
+            long nearby = waiting.getFirst().position() - NEARBY_BACKLOGS * env.tuning().liveWrites();
+            Job next = waiting.stream()
+                    .filter(job -> job.position() >= nearby)
+                    .min(Comparator.comparingLong(Job::position))
+                    .orElseThrow();
             waiting.remove(next);
             running++;
             next.start().run();

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -77,6 +78,19 @@ class SlicesTest extends Script {
         assertTrue(slices().size() > 10 && slices().size() <= seconds, slices().size() + " in " + seconds + " s");
         assertFalse(heardOfUnsettledWrites());
         finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aWriteIsDecodedOnceForAllTheLiveStreams() {
+        IntStream.range(2, 8).forEach(n -> fleet.addScopedTrain("train-" + n, Scope.parse(List.of("notes/" + n)), "depot-1"));
+        link();
+        for (int step = 0; step < 50; step++) {
+            saveNext();
+            fleet.runFor(ofMillis(100));
+        }
+        finish();
+
+        assertEquals(50, depot.status().sent().repackedWrites());
     }
 
     @RepeatedTest(SEEDS)
