@@ -3,6 +3,8 @@ package tideline.lab;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -127,6 +129,41 @@ class LayeringTest {
             .resideOutsideOfPackages("tideline.base.budget..", "tideline.simulator..", "tideline.lab..")
             .should()
             .callMethod(Runtime.class, "maxMemory");
+
+    /** These name a scope, filter by it, or must know whether a record is stored. The rest of the protocol may only ask whether a replica has one. */
+    @ArchTest
+    static final ArchRule fewPackagesOfTheProtocolKnowAScopesRanges = noClasses()
+            .that()
+            .resideInAnyPackage("tideline.log..", "tideline.sync..")
+            .and()
+            .resideOutsideOfPackages(
+                    "tideline.sync.wire",
+                    "tideline.sync.link",
+                    "tideline.sync.host",
+                    "tideline.sync.slice",
+                    "tideline.sync.snapshot",
+                    "tideline.sync.scrub",
+                    "tideline.sync.fork",
+                    "tideline.sync.parcel")
+            .should()
+            .dependOnClassesThat()
+            .resideInAPackage("tideline.record.range");
+
+    @ArchTest
+    static final ArchRule fewPackagesOfTheProtocolAskWhetherAReplicaIsScoped = noClasses()
+            .that()
+            .resideInAPackage("tideline.sync..")
+            .and()
+            .resideOutsideOfPackages(
+                    "tideline.sync.link",
+                    "tideline.sync.topology",
+                    "tideline.sync.catchup",
+                    "tideline.sync.delta",
+                    "tideline.sync.snapshot.staging",
+                    "tideline.sync.custody",
+                    "tideline.sync.parcel")
+            .should()
+            .callMethodWhere(target(name("isScoped")));
 
     @ArchTest
     static final ArchRule theProtocolIsHandedItsDiskAndNetwork = noClasses()
