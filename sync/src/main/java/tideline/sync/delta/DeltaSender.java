@@ -80,6 +80,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     private final EtaEstimator eta;
     private final ReadSize readSize;
+    private final SlicePace slicePace;
     private Phase phase = Phase.READY;
 
     // Positions in the log. Once a message has gone, confirmedThrough <= reportedThrough <= position <= the log's end.
@@ -104,9 +105,6 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     private long restUntilMillis = Long.MIN_VALUE;
     private boolean hasBeenLive;
-
-    /** Whether the last slices ended before an unsettled write. */
-    private boolean awaitsSettling;
 
     /** Whether the last read found only what the peer has. That takes none of the link, so the next waits for no turn. */
     private boolean isSkipping;
@@ -137,6 +135,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         this.logMaintenance = logMaintenance;
         this.frontier = frontier;
         this.slices = slices;
+        slicePace = new SlicePace(env, this::pump);
         liveHeaders = broadcast.newHeaderStream();
         peerWrites = new PeerWrites(need.held());
         isLoggedByPeer = need.plan() == TransferPlan.DELTA;
@@ -164,8 +163,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         loggedFromPeer += followsBroadcast ? 0 : writes;
     }
 
+    /** Whether a pump would find nothing to do until the broadcast has moved on, or the stream wakes by itself. */
     public boolean awaitsBroadcast() {
-        return followsBroadcast && position >= broadcast.end();
+        return followsBroadcast && (position >= broadcast.end() || (slices != null && (isReading() || isResting(broadcast.end()))));
     }
 
     public boolean hasBeenLive() {
@@ -211,7 +211,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
             return;
         }
         long end = followsBroadcast ? broadcast.end() : env.log().extent().end();
-        boolean backlog = end - position > env.tuning().liveWrites();
+        boolean backlog = isBacklog(end);
         // A few writes can be many bytes, and the link is filled by bytes.
         boolean isScheduled = backlog
                 || (end - position) * sentBytesPerWrite(position)
@@ -222,7 +222,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         }
         if (position >= end) {
             reportProgress();
-        } else if (!isResting(backlog) && (!isScheduled || isSkipping || isAdmitted())) {
+        } else if (!isResting(end) && (!isScheduled || isSkipping || isAdmitted())) {
             if (slices != null) {
                 readSlices(slices, end, backlog);
             } else if ((backlog && !hasBeenLive) || !sendBroadcast()) {
@@ -300,6 +300,11 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     }
 
     @Override
+    public boolean isFiltered() {
+        return slices != null;
+    }
+
+    @Override
     public boolean isReading() {
         return phase == Phase.READING;
     }
@@ -330,13 +335,14 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         }
     }
 
-    private boolean isResting(boolean backlog) {
-        return env.nowMillis() < restUntilMillis && (!backlog || awaitsSettling);
+    private boolean isBacklog(long end) {
+        return end - position > env.tuning().liveWrites();
     }
 
-    private void rest(long millis) {
-        restUntilMillis = env.nowMillis() + millis;
-        env.loop().schedule(millis, this::pump);
+    private boolean isResting(long end) {
+        return slices == null
+                ? !isBacklog(end) && env.nowMillis() < restUntilMillis
+                : slicePace.isResting(isBacklog(end), position < announcedEnd && announcedEnd <= end);
     }
 
     private double sentBytesPerWrite(long from) {
@@ -418,18 +424,15 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     private void onSliced(SliceSource.Sliced sliced) {
         position = sliced.through();
-        awaitsSettling = sliced.isHeldUp();
         isSkipping = sliced.slices().isEmpty() && !sliced.isLast();
         if (!sliced.slices().isEmpty()) {
             partlySentThrough = Math.max(partlySentThrough, sliced.reach());
             send(sliced.slices(), confirmations.ownPartOf(sliced.slices()), Unsettled.NONE);
         }
-        if (!sliced.slices().isEmpty() && sliced.isLast() && !sliced.wanted().isBacklog()) {
-            rest(SliceSource.LIVE_INTERVAL_MILLIS);
-        } else if (awaitsSettling) {
+        if (sliced.isHeldUp()) {
             reportProgress();
-            rest(SliceSource.SETTLING_INTERVAL_MILLIS);
         }
+        slicePace.noteSent(sliced);
         pump();
     }
 
@@ -469,7 +472,8 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
                     readSize.noteSent(batch.wasTiny(), !peer.isWritable());
                 }
                 if (position >= end && !followsBroadcast) {
-                    rest(REST_MILLIS);
+                    restUntilMillis = env.nowMillis() + REST_MILLIS;
+                    env.loop().schedule(REST_MILLIS, this::pump);
                 }
                 pump();
             }

@@ -9,12 +9,6 @@ import tideline.record.block.Block;
 
 /** Makes the messages of one stream whose peer holds only a scope. A <i>slice</i> covers only settled writes. On the loop. */
 public interface SliceSource {
-    /** Between two slices of a live stream. Each takes a few bytes for every writer, however few rows it has. */
-    long LIVE_INTERVAL_MILLIS = 1_000;
-
-    /** Between two looks at a write that has yet to settle. */
-    long SETTLING_INTERVAL_MILLIS = 200;
-
     /** The stream's way to the log. */
     interface Stretches {
         /** A read of about so many bytes, for a lane to run. */

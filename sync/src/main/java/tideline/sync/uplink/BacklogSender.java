@@ -16,6 +16,11 @@ public interface BacklogSender {
 
     boolean isSnapshot();
 
+    /** Whether it is filtered for a scope, and so takes far more of the depot's cores than of its link. */
+    default boolean isFiltered() {
+        return false;
+    }
+
     /** Whether it is reading a message that it was let send. */
     boolean isReading();
 

@@ -152,9 +152,12 @@ final class LinkMeter {
         return backlogs.usualTransfers() * backlog.sender.bytesLeft();
     }
 
-    /** The share of a whole transfer that a backlog fills: little if its link is slow, or its peer has stalled. */
+    /**
+     * The share of a whole transfer that a backlog fills: little if its link is slow, or its peer has stalled. Those that wait
+     * for the depot to filter them fill none, and share that work only if they run together.
+     */
     double weightOf(ScheduledBacklog backlog) {
-        return Math.min(1, backlog.demand() / backlogs.wholeRate());
+        return backlog.isLimitedByFiltering() ? 0 : Math.min(1, backlog.demand() / backlogs.wholeRate());
     }
 
     /**

@@ -28,6 +28,7 @@ final class ScheduledBacklog {
     private boolean ranWholePeriod;
     private boolean wasHeldBack;
     private boolean wasLimitedBySource;
+    private boolean isLimitedByFiltering;
     private long countedBytes;
     private long countedMillis;
     private double bytesPerSecond;
@@ -55,6 +56,7 @@ final class ScheduledBacklog {
         this.trial = trial;
         this.sinceMillis = sinceMillis;
         countedBytes = deliveredBytes();
+        isLimitedByFiltering = sender.isFiltered();
     }
 
     /** The same peer's next stream, which keeps its age, and is probably no faster. */
@@ -98,6 +100,11 @@ final class ScheduledBacklog {
     /** At either end of this period, since a message is on its way for a moment however slowly it was read. */
     boolean isLimitedBySource() {
         return wasLimitedBySource || sender.isLimitedBySource();
+    }
+
+    /** As of the last period that it ran through. A filtered backlog counts as such until one has shown otherwise. */
+    boolean isLimitedByFiltering() {
+        return isLimitedByFiltering;
     }
 
     boolean isRunning() {
@@ -168,6 +175,7 @@ final class ScheduledBacklog {
     /** A period in which this end kept it waiting says nothing of how slow its own link is. */
     void reviseDemand(double wholeRate) {
         if (ranWholePeriod) {
+            isLimitedByFiltering = sender.isFiltered() && (wasLimitedBySource || sender.isReading());
             boolean wasKeptWaiting = wasHeldBack || wasLimitedBySource || sender.isReading();
             demand = Math.max(bytesPerSecond, wasKeptWaiting ? demand : DEMAND_KEPT * Math.min(demand, wholeRate));
         }

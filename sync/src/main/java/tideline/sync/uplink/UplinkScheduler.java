@@ -116,10 +116,12 @@ public final class UplinkScheduler {
 
     /**
      * Whether the sender should have little on the way, since it is one of a few that share the link and may be stopped at
-     * any moment. What it has left on the way by then holds up the confirmations of its peer's own writes.
+     * any moment. What it has left on the way by then holds up the confirmations of its peer's own writes. Small
+     * slices pack badly, so those grow by a rule of their own.
      */
     public boolean goesInSmallSteps(BacklogSender sender) {
         return ranked.size() > 1
+                && !sender.isFiltered()
                 && runningCount <= MOST_IN_SMALL_STEPS
                 && bySender.get(sender) instanceof ScheduledBacklog backlog
                 && !backlog.isUrgent();

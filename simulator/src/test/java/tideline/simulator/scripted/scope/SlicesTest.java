@@ -66,17 +66,19 @@ class SlicesTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
-    void liveSlicesGoOnceASecondAndTheTrainStaysCurrent() {
+    void oneLiveSliceFollowsEachHeartbeatAndTheTrainStaysCurrent() {
         link();
+        fleet.network().setRoute(depot, train, new NetworkRoute(150, 10_000, 65_536));
         for (int step = 0; step < 200; step++) {
             saveNext();
             fleet.runFor(ofMillis(100));
             assertEquals(ReplicaState.CURRENT, train.state());
         }
-        long seconds = fleet.nowMillis() / 1000;
+        long heartbeats = heard.stream().filter(Message.Heartbeat.class::isInstance).count();
 
-        assertTrue(slices().size() > 10 && slices().size() <= seconds, slices().size() + " in " + seconds + " s");
+        assertTrue(slices().size() > 10 && slices().size() <= heartbeats + 1, slices().size() + " for " + heartbeats);
         assertFalse(heardOfUnsettledWrites());
+        assertEquals(0, heard.stream().filter(Message.MapAtHeartbeat.class::isInstance).count());
         finish();
     }
 
@@ -91,6 +93,24 @@ class SlicesTest extends Script {
         finish();
 
         assertEquals(50, depot.status().sent().repackedWrites());
+    }
+
+    @RepeatedTest(SEEDS)
+    void trainsThatReturnTogetherToASlowDepotShareItsDecoding() {
+        List<Machine> others = IntStream.range(2, 8)
+                .mapToObj(n -> fleet.addScopedTrain("train-" + n, Scope.parse(List.of("notes/" + n)), "depot-1"))
+                .toList();
+        link();
+        others.forEach(fleet.network()::isolate);
+        miss(300);
+        depot.slowDown(Lane.BULK, 100, 200);
+        fleet.network().heal();
+        fleet.runFor(ofSeconds(3));
+
+        assertTrue(depot.status().uplink().backlogs().stream().allMatch(backlog -> backlog.queuePlace() == null));
+        others.forEach(this::runUntilCaughtUp);
+        assertTrue(depot.status().sent().repackedWrites() < 2 * 300, depot.status().sent()::toString);
+        finish();
     }
 
     @RepeatedTest(SEEDS)
