@@ -1,9 +1,9 @@
 package tideline.lab;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
-import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -143,6 +143,7 @@ class LayeringTest {
                     "tideline.sync.slice",
                     "tideline.sync.snapshot",
                     "tideline.sync.scrub",
+                    "tideline.sync.commit",
                     "tideline.sync.fork",
                     "tideline.sync.parcel")
             .should()
@@ -155,6 +156,7 @@ class LayeringTest {
             .resideInAPackage("tideline.sync..")
             .and()
             .resideOutsideOfPackages(
+                    "tideline.sync.host",
                     "tideline.sync.link",
                     "tideline.sync.topology",
                     "tideline.sync.catchup",

@@ -165,7 +165,8 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     /** Whether a pump would find nothing to do until the broadcast has moved on, or the stream wakes by itself. */
     public boolean awaitsBroadcast() {
-        return followsBroadcast && (position >= broadcast.end() || (slices != null && (isReading() || isResting(broadcast.end()))));
+        return followsBroadcast
+                && (position >= broadcast.end() || (slices != null && (isReading() || isResting(broadcast.end()))));
     }
 
     public boolean hasBeenLive() {

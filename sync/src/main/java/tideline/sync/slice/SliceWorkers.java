@@ -63,7 +63,8 @@ final class SliceWorkers {
     /** On the loop, as is {@code then}. */
     <T> void run(long position, Supplier<T> work, Consumer<T> then) {
         waiting.add(new Job(
-                position, () -> env.loop().offload(lane, work, result -> {
+                position,
+                () -> env.loop().offload(lane, work, result -> {
                     env.counters().writesRepacked += cache.takeCount();
                     // While it still counts as running, so that the stream's next job competes for its place.
                     then.accept(result);
@@ -76,7 +77,8 @@ final class SliceWorkers {
     private void startJobs() {
         usedMillis = env.nowMillis();
         while (running < threads && !waiting.isEmpty()) {
-            long nearby = waiting.getFirst().position() - NEARBY_BACKLOGS * env.tuning().liveWrites();
+            long nearby = waiting.getFirst().position()
+                    - NEARBY_BACKLOGS * env.tuning().liveWrites();
             Job next = waiting.stream()
                     .filter(job -> job.position() >= nearby)
                     .min(Comparator.comparingLong(Job::position))

@@ -8,10 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
@@ -74,17 +74,21 @@ class SlicesTest extends Script {
             fleet.runFor(ofMillis(100));
             assertEquals(ReplicaState.CURRENT, train.state());
         }
-        long heartbeats = heard.stream().filter(Message.Heartbeat.class::isInstance).count();
+        long heartbeats =
+                heard.stream().filter(Message.Heartbeat.class::isInstance).count();
 
         assertTrue(slices().size() > 10 && slices().size() <= heartbeats + 1, slices().size() + " for " + heartbeats);
         assertFalse(heardOfUnsettledWrites());
-        assertEquals(0, heard.stream().filter(Message.MapAtHeartbeat.class::isInstance).count());
+        assertEquals(
+                0,
+                heard.stream().filter(Message.MapAtHeartbeat.class::isInstance).count());
         finish();
     }
 
     @RepeatedTest(SEEDS)
     void aWriteIsDecodedOnceForAllTheLiveStreams() {
-        IntStream.range(2, 8).forEach(n -> fleet.addScopedTrain("train-" + n, Scope.parse(List.of("notes/" + n)), "depot-1"));
+        IntStream.range(2, 8)
+                .forEach(n -> fleet.addScopedTrain("train-" + n, Scope.parse(List.of("notes/" + n)), "depot-1"));
         link();
         for (int step = 0; step < 50; step++) {
             saveNext();
@@ -109,7 +113,8 @@ class SlicesTest extends Script {
 
         assertTrue(depot.status().uplink().backlogs().stream().allMatch(backlog -> backlog.queuePlace() == null));
         others.forEach(this::runUntilCaughtUp);
-        assertTrue(depot.status().sent().repackedWrites() < 2 * 300, depot.status().sent()::toString);
+        assertTrue(
+                depot.status().sent().repackedWrites() < 2 * 300, depot.status().sent()::toString);
         finish();
     }
 
