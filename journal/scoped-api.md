@@ -50,4 +50,8 @@ Three things were not obvious:
 - **A blind write replaces all that its replica has shown,** and the shown map covers the new ranges too, though no client could read them. So `keep` writes to them get 503 during the refill. Before it they are concurrent writes, as outside any scope.
 - **The train must never say `current` between the steps.** Otherwise a script that waits for that state would go on to a 503.
 
+A read with `wait_for=current&timeout=60s`, which is the obvious thing to send after such a restart, got 503 after one second, because the second step ends every wait. Such a GET is now passed to the new store, with what is left of its time.
+
+We restarted a train 26 times in 150 s with random scopes, full ones included, in and out of tunnels, and killed it about every second time, often half way through the change. None of 3,799 acknowledged writes was lost, no read gave a false 404 or a short page, and its digest and an index's count ended equal to the depot's. With 40,000 records a change took 1 to 5 s. That was one run on a busy machine. The simulator does not change scopes, because both steps are in the server.
+
 Dropping a range is one range deletion in RocksDB, ingested together with the new label, so it takes the same time for any size. Compactions then free the disk.

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -133,6 +135,19 @@ class ScopeChangeTest {
         tunnel.leave();
         awaitCurrent("a b");
         assertAgreesWithDepot("a b");
+    }
+
+    @Test
+    void aReadThatWaitsForCurrentOutlastsTheChangeOfStore() throws Exception {
+        startCurrent("a");
+        tunnel.enter();
+        restart("b");
+        var read = HttpRequest.newBuilder(train.uri(old("b") + "?wait_for=current&timeout=80s"));
+        var answer = TestServer.HTTP.sendAsync(read.build(), BodyHandlers.ofString());
+        train.get(old("b") + "?wait_for=current&timeout=200ms").expect(503);
+        tunnel.leave();
+
+        assertEquals(200, answer.get().statusCode(), answer.get().body());
     }
 
     @Test

@@ -100,7 +100,7 @@ final class HttpConnection implements Runnable {
         HandlerGate.Serving serving = gate.enter(abort);
         try {
             if (part instanceof BlockingChannel.Head(var head)) {
-                return serve(head, serving.handler(), serving.budget());
+                return serve(head, serving, Duration.ZERO);
             }
             Response response = serving.handler()
                     .explain(unreadable(((BlockingChannel.Malformed) part).cause()))
@@ -124,9 +124,10 @@ final class HttpConnection implements Runnable {
         return null;
     }
 
-    private boolean serve(HttpRequest head, Handler handler, BodyBudget budget) throws IOException {
+    private boolean serve(HttpRequest head, HandlerGate.Serving serving, Duration waited) throws IOException {
+        Handler handler = serving.handler();
         dispensableSinceNanos = BUSY;
-        var request = new Request(head, wire, budget, permits);
+        var request = new Request(head, wire, serving.budget(), permits, waited);
         Response response;
         try {
             request.checkHead();
@@ -135,6 +136,11 @@ final class HttpConnection implements Runnable {
             response = explain(handler, head, e);
         } finally {
             request.releaseBody();
+        }
+        if (request.isForNextHandler() && gate.isHolding()) {
+            permits.releaseAll();
+            gate.leave(abort);
+            return serve(head, gate.enter(abort), request.waitedEarlier());
         }
         if (request.isPublic() || response.status() >= 400) {
             dispensableSinceNanos = System.nanoTime();

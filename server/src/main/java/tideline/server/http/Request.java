@@ -39,13 +39,31 @@ public final class Request {
     private Progress progress;
     private long lagNanos;
     private boolean isPublic;
+    private Duration waitedEarlier;
+    private boolean isForNextHandler;
 
-    Request(HttpRequest head, BlockingChannel wire, BodyBudget budget, HeldPermits permits) {
+    Request(HttpRequest head, BlockingChannel wire, BodyBudget budget, HeldPermits permits, Duration waitedEarlier) {
+        this.waitedEarlier = waitedEarlier;
         this.head = head;
         this.wire = wire;
         this.budget = budget;
         this.permits = permits;
         this.progress = HttpUtil.is100ContinueExpected(head) ? Progress.AWAITING_INVITATION : Progress.COMING;
+    }
+
+    /** Should the replica be starting again within its process, a GET then goes to the next handler, unanswered. */
+    public void passToNextHandler(Duration waited) {
+        waitedEarlier = waitedEarlier.plus(waited);
+        isForNextHandler = method().equals("GET");
+    }
+
+    /** For how long earlier handlers have kept it. */
+    public Duration waitedEarlier() {
+        return waitedEarlier;
+    }
+
+    boolean isForNextHandler() {
+        return isForNextHandler;
     }
 
     public String method() {

@@ -47,6 +47,10 @@ public final class ScopeCheck {
         isWaitAhead = true;
     }
 
+    public boolean isChanging() {
+        return status.get().isChanging();
+    }
+
     public void endWait() {
         isWaitAhead = false;
         requireFetched(isEnough);

@@ -207,10 +207,11 @@ public final class RecordReads {
      */
     public ReplicaState awaitCondition(Call call) throws IOException {
         String condition = call.waitFor();
-        Duration timeout = call.timeout();
+        Duration timeout = call.timeout().minus(call.request().waitedEarlier());
         if (condition == null) {
             return replica.state();
         }
+        long startNanos = System.nanoTime();
         call.request().join(waiting);
         boolean awaitsCurrent = condition.equals("current");
         BooleanSupplier givesUp =
@@ -220,6 +221,10 @@ public final class RecordReads {
                 : replica.awaitReadable(InputChecks.tag(condition), timeout, givesUp);
         call.request().release(waiting.places());
         call.authorisation().require();
+        if (!holds && replica.isStopping() && call.scope().isChanging()) {
+            // What it waits for will come to the next store.
+            call.request().passToNextHandler(Duration.ofNanos(System.nanoTime() - startNanos));
+        }
         call.scope().endWait();
         if (!holds) {
             throw Problem.unavailable(
