@@ -1,5 +1,6 @@
 package tideline.cli.folder;
 
+import tideline.files.content.FileId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -67,8 +68,15 @@ public final class VerifyCommand implements Callable<Integer> {
             Verification found = Verification.of(folder, log::advance, store::advance);
             counts.put("logged_writes", found.loggedWrites());
             counts.put("flushed_records", found.storedRecords());
+            countFiles(found.files());
             scope = found.scope();
             return found.problems();
+        }
+    }
+
+    private void countFiles(long files) {
+        if (files > 0) {
+            counts.put("files", files);
         }
     }
 
@@ -82,7 +90,9 @@ public final class VerifyCommand implements Callable<Integer> {
                 progress.advance(bytes.length);
             });
             scope = backup.header().scope();
-            return backup.readToEnd().stream()
+            List<FileId> damaged = backup.readToEnd();
+            countFiles(backup.filesRead());
+            return damaged.stream()
                     .map(file -> "the file " + file + " was already damaged when it was saved")
                     .toList();
         } catch (BackupReader.Unsound damage) {

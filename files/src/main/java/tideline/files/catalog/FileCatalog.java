@@ -1,5 +1,6 @@
 package tideline.files.catalog;
 
+import java.io.UncheckedIOException;
 import static tideline.files.content.CopyKind.DAMAGED;
 import static tideline.files.content.CopyKind.PARTIAL;
 import static tideline.files.content.CopyKind.UNSENT;
@@ -29,6 +30,7 @@ public final class FileCatalog {
     private static final int COUNTED_AT_START = 200_000;
 
     private static final long RETRY_MILLIS = 1_000;
+    private static final long RECOUNT_MILLIS = 60_000;
 
     private final FileEnvironment env;
     private final FileLane lane;
@@ -36,6 +38,7 @@ public final class FileCatalog {
     private final List<Consumer<LocalCopy>> watchers = new ArrayList<>();
     private final List<FileId> disposableToLoad = new ArrayList<>();
     private boolean isCounting;
+    private long countMillis;
 
     /**
      * Blocks while it lists the folder, and deletes what a crash has left there.
@@ -46,9 +49,14 @@ public final class FileCatalog {
         this.env = env;
         lane = new FileLane(env, folder, keepFreeBytes);
         loaded = new LoadedFiles(env, lane, this::onFound);
+        countMillis = env.nowMillis();
         FileTally tally = lane.tally();
-        while (!tally.isComplete() && tally.count() < COUNTED_AT_START) {
-            noteCounted(lane.listNow(tally.nextUncounted(0)));
+        try {
+            while (!tally.isComplete() && tally.count() < COUNTED_AT_START) {
+                noteCounted(lane.listNow(tally.nextUncounted(0)));
+            }
+        } catch (UncheckedIOException _) {
+            // Records must go on. The count is tried again, and its failure is then reported.
         }
     }
 
@@ -65,7 +73,8 @@ public final class FileCatalog {
         loaded.forgetUnused();
         disposableToLoad.forEach(id -> load(id, () -> {}));
         disposableToLoad.clear();
-        if (!isCounting) {
+        if (!isCounting && env.nowMillis() >= countMillis && !tally().isComplete()) {
+            countMillis = env.nowMillis() + RECOUNT_MILLIS;
             countFrom(0);
         }
     }

@@ -65,7 +65,6 @@ final class FileLane {
 
     /** Also counts the group again, which finds any copy that somebody else has deleted. */
     List<CopyName> listNow(int group) {
-        syncOnce(group);
         Map<FileId, CopyName> copies = new LinkedHashMap<>();
         folder.copiesIn(group).forEach(name -> copies.merge(name.id(), name, this::deleteWorse));
         List<CopyName> names = List.copyOf(copies.values());

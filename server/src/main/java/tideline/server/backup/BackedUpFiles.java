@@ -51,10 +51,11 @@ final class BackedUpFiles {
     }
 
     /** Returns the files that lack some chunk. */
-    static List<FileId> read(BackupReader backup, @Nullable FileFolder files) throws IOException {
+    static List<FileId> read(BackupReader backup, @Nullable FileFolder files, Runnable onFile) throws IOException {
         List<FileId> damaged = new ArrayList<>();
         while (backup.nextChunk() instanceof byte[] head) {
             FileId id = FileId.readFrom(new ByteReader(head));
+            onFile.run();
             String partial = new CopyName(id, CopyKind.PARTIAL).toString();
             Disk folder = files == null ? null : files.subfolder(id.group());
             CopyKind kind;

@@ -21,6 +21,7 @@ public final class BackupReader {
     private final CRC32 checksum = new CRC32();
     private final BackupHeader header;
     private ClockMap lastNeeds;
+    private long filesRead;
 
     /** Is shown every byte that is read. */
     public interface Tap {
@@ -62,7 +63,11 @@ public final class BackupReader {
      * @param folder where to restore the files, or null only to check them
      */
     public List<FileId> readFiles(@Nullable FileFolder folder) throws IOException {
-        return header.hasFiles() ? BackedUpFiles.read(this, folder) : List.of();
+        return header.hasFiles() ? BackedUpFiles.read(this, folder, () -> filesRead++) : List.of();
+    }
+
+    public long filesRead() {
+        return filesRead;
     }
 
     /** Once the files have been read. Null after the last. */

@@ -1,5 +1,6 @@
 package tideline.server.offline;
 
+import tideline.files.content.CopyName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ import tideline.sync.metadata.ReplicaMetadata;
  *
  * @param storedRecords as last flushed; the log may hold more
  */
-public record Verification(long loggedWrites, long storedRecords, Scope scope, List<String> problems) {
+public record Verification(long loggedWrites, long storedRecords, long files, Scope scope, List<String> problems) {
     /** Progress is told the log's bytes, and then the store's records. */
     public static Verification of(DataFolder folder, LongConsumer logProgress, LongConsumer storeProgress)
             throws IOException {
@@ -60,9 +61,7 @@ public record Verification(long loggedWrites, long storedRecords, Scope scope, L
             compare(log.extent().oldest(), store.map(), lineage, problems);
         }
         inspectOutbox(folder, lineage, problems);
-        if (Files.isDirectory(folder.files())) {
-            inspectFiles(folder.openFiles(), problems);
-        }
+        long files = Files.isDirectory(folder.files()) ? inspectFiles(folder.openFiles(), problems) : 0;
         if (folder.isIdentityInDoubt()) {
             problems.add("replica.properties differs from its copy");
         }
@@ -74,6 +73,7 @@ public record Verification(long loggedWrites, long storedRecords, Scope scope, L
         return new Verification(
                 log == null ? 0 : log.extent().end() - log.extent().start(),
                 store == null ? 0 : store.records(),
+                files,
                 store == null ? Scope.ALL : store.scope(),
                 problems);
     }
@@ -86,13 +86,22 @@ public record Verification(long loggedWrites, long storedRecords, Scope scope, L
         return !isMissing;
     }
 
-    private static void inspectFiles(FileFolder files, List<String> problems) {
-        files.copies().filter(copy -> copy.kind() != CopyKind.PARTIAL).forEach(copy -> {
-            int last = copy.id().lastChunk();
-            if (FileChunks.soundAmong(files.top(), copy, 0, last).cardinality() <= last) {
-                problems.add("files/" + copy.path() + " is damaged, and will be repaired if a peer has the file");
+    /** Returns how many it has read. */
+    private static long inspectFiles(FileFolder files, List<String> problems) {
+        long count = 0;
+        for (int group : files.groups()) {
+            for (CopyName copy : files.copiesIn(group)) {
+                if (copy.kind() != CopyKind.PARTIAL) {
+                    count++;
+                    int last = copy.id().lastChunk();
+                    if (FileChunks.soundAmong(files.top(), copy, 0, last).cardinality() <= last) {
+                        problems.add(
+                                "files/" + copy.path() + " is damaged, and will be repaired if a peer has the file");
+                    }
+                }
             }
-        });
+        }
+        return count;
     }
 
     private static void inspectOutbox(DataFolder folder, Lineage lineage, List<String> problems) {

@@ -137,7 +137,7 @@ function queue({ backlogs, stated_bytes_per_second: stated }) {
     .join(", ");
 }
 
-function showFigures({ role, unsent_writes, unsettled_writes, parked_writes, received, sent, log, clock_map_entries, uplink }) {
+function showFigures({ role, unsent_writes, unsettled_writes, parked_writes, unsent_files, unsent_file_bytes, received, sent, log, clock_map_entries, uplink }) {
   const figure = (title, value, note) =>
     element("div", { className: "card" }, element("dt", {}, title), element("dd", {}, value), element("dd", { className: "quiet" }, note));
   const traffic = ({ writes, snapshots, compacted }) =>
@@ -145,6 +145,7 @@ function showFigures({ role, unsent_writes, unsettled_writes, parked_writes, rec
   byId("figures").replaceChildren(
     figure("Not yet safe", count(unsent_writes), `own writes that no ${role === "train" ? "depot" : "peer"} has confirmed`),
     figure("Unsettled", count(unsettled_writes), `kept until two depots have them${parked_writes ? `, ${count(parked_writes)} parked` : ""}`),
+    ...(unsent_files ? [figure("Unsent files", count(unsent_files), `${bytes(unsent_file_bytes)} not yet on two depots`)] : []),
     figure("Received since start", bytes(received.bytes), traffic(received)),
     figure("Sent since start", bytes(sent.bytes), traffic(sent)),
     ...(uplink ? [figure("This depot's link", rate(uplink.bytes_per_second), queue(uplink))] : []),

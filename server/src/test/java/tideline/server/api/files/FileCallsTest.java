@@ -234,6 +234,17 @@ class FileCallsTest {
     }
 
     @Test
+    void aFolderThatCannotBeListedStopsNeitherRecordsNorOtherFiles() throws Exception {
+        upload(depot, PHOTO, BYTES).expect(200);
+        depot.close();
+        Files.createFile(dir.resolve("depot-1/files/000"));
+        start();
+        depot.put(RECORD + "-2", "{}").expect(200);
+        assertArrayEquals(BYTES, download(depot, PHOTO).body());
+        eventually("it is counted", () -> depot.get("/v1/status").json().get("kept_files").asInt() == 1);
+    }
+
+    @Test
     void aRottenChunkIsNeverSentAndIsReportedByTheStatusABackupAndVerify() throws Exception {
         upload(depot, PHOTO, BYTES).expect(200);
         eventually("it is kept", () -> stored("depot-1").toString().contains(".kept"));
@@ -252,11 +263,15 @@ class FileCallsTest {
                         .statusCode());
         assertRange("bytes=1000000-", 1_000_000, 1_500_000);
         assertEquals(1, depot.get("/v1/status").json().get("damaged_files").asInt());
-        assertEquals(1, backup().readToEnd().size());
+        BackupReader backup = backup();
+        assertEquals(1, backup.readToEnd().size());
+        assertEquals(1, backup.filesRead());
         depot.close();
         assertThrows(IOException.class, begun::read);
         try (DataFolder folder = DataFolder.open(dir.resolve("depot-1"), "depot-1")) {
-            assertEquals(1, Verification.of(folder, _ -> {}, _ -> {}).problems().size());
+            Verification found = Verification.of(folder, _ -> {}, _ -> {});
+            assertEquals(1, found.problems().size());
+            assertEquals(1, found.files());
         }
         start();
         upload(depot, RECORD + "/files/again", BYTES).expect(200);
