@@ -82,16 +82,39 @@ Keepers reclaim a file at different times, so their digests can differ for days.
 
 ## Figures
 
-These are measured, by one run of `bin/tideline bench files` on the first version, with two depots and two trains on eight cores of a busy machine.
+Each is from one run. The first version ran `bin/tideline bench files` on eight cores of a busy machine. This one ran it at `e421c8eb`, with two depots and two trains on three cores, while other work kept the machine's disk busy.
 
-| | before | target | result |
-|---|---|---|---|
-| a write reaches another train behind 200 MB at 20 Mbit/s | 81 s | 1 s | median 0.33 s, longest 0.54 s |
-| the upload, and a download, against their bytes | | 1.15 | 1.03, 1.01 |
-| bytes sent again for a cut, with the handshake and all framing | | 1 MB | 32 KB |
-| a catch-up beside a download, against one alone | | 1.10 | 1.00 |
-| files of 100 KB a second: uploaded, on two depots, fetched, read from the cache | | | 225, 152, 266, 1,580 |
+| | before files | target | first version | this one |
+|---|---|---|---|---|
+| a write reaches another train behind 200 MB at 20 Mbit/s: median, longest | 81 s | 1 s | 0.33 s, 0.54 s | 0.24 s, 0.41 s |
+| the upload, and a download, against their bytes | | 1.15 | 1.03, 1.01 | 1.04, 1.01 |
+| bytes sent again for a cut, with the handshake and all framing | | 1 MB | 32 KB | 39 KB |
+| a catch-up beside a download, against one alone | | 1.10 | 1.00 | 0.98 |
+| files of 100 KB a second: uploaded, on two depots, fetched, read from the cache | | | 225, 152, 266, 1,580 | 121, 83, 113, 716 |
 
-The proxy counts only the bytes that it delivers, so the row on cuts leaves out a window of about 0.5 MB that was on its way. With `curl` and default heaps, 4 GiB took 27 s to upload, 27 s to read, and 34 s to read through a train.
-Small files are not tuned: each takes two syncs at each holder, on one lane.
+The proxy counts only the bytes that it delivers, so the row on cuts leaves out a window of about 0.5 MB that was on its way.
+Small files are not tuned, and the two runs cannot say how much of their slowing is the machine's. Each takes two syncs at each holder, on one lane, and the first file of a group takes a third for its folder.
 
+**Ten million files.** Two real depots with default heaps were given 10,002,432 empty files each, as hard links on ext4, and the second lacked 103 of them. The page cache was warm.
+
+| | |
+|---|---|
+| heap after a collection: with no files, and with ten million | 10.4 MB, 14.7 MB |
+| until a depot answers: with no files, and with ten million | 2.5 s, 3.1 to 5.6 s |
+| until it has counted them all, which a clean stop's hand-over needs | 50 s, and 40 CPU-seconds |
+| finding and copying the 103 | under 5 s, and 2.1 MB each way |
+| a minute at rest | 83 KB each way, and 9 CPU-seconds, while the scrub opens one empty file after another |
+| a restart of one depot | 200 KB from the other |
+
+**Sixty depots** ran in the simulator, as a mesh, with 3,000 tiny files from one train. The messages are those of the whole fleet, counted at each hop.
+
+| | messages | bytes |
+|---|---|---|
+| making three copies of a file | 44 | 2,050 |
+| a minute at rest | 10,314 | 357,000 |
+| the ten seconds after one depot restarts | 354 | 11,400 |
+
+A wiped depot had its 130 files back within 15 s. A fleet with no files sends nothing about them, except that neighbouring trains tell each other their paths to a depot when those change.
+
+These were not measured: a scan for references in 100 million records, which each replica that has files makes every four days; the search of the log at 30,000 writes a second; and files in a storm.
+Nor was a poll of 2,400 members. Each depot holds its own, and a question and its answer are each as large as a map. By estimate a train therefore exchanges 7 MB with 60 depots in each round of reclaiming, which is every four days. Depots could share one poll if that matters.

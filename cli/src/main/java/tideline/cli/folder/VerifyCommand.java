@@ -1,6 +1,5 @@
 package tideline.cli.folder;
 
-import tideline.files.content.FileId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import tideline.base.disk.FileTrees;
 import tideline.cli.data.HumanText;
 import tideline.cli.data.ProgressMeter;
 import tideline.client.Json;
+import tideline.files.content.FileId;
 import tideline.record.range.Scope;
 import tideline.server.DataFolder;
 import tideline.server.StartupException;

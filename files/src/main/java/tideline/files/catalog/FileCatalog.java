@@ -1,10 +1,10 @@
 package tideline.files.catalog;
 
-import java.io.UncheckedIOException;
 import static tideline.files.content.CopyKind.DAMAGED;
 import static tideline.files.content.CopyKind.PARTIAL;
 import static tideline.files.content.CopyKind.UNSENT;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

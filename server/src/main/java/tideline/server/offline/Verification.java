@@ -1,6 +1,5 @@
 package tideline.server.offline;
 
-import tideline.files.content.CopyName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.files.content.CopyKind;
+import tideline.files.content.CopyName;
 import tideline.files.content.FileChunks;
 import tideline.files.content.FileFolder;
 import tideline.log.LineageCopy;

@@ -241,7 +241,9 @@ class FileCallsTest {
         start();
         depot.put(RECORD + "-2", "{}").expect(200);
         assertArrayEquals(BYTES, download(depot, PHOTO).body());
-        eventually("it is counted", () -> depot.get("/v1/status").json().get("kept_files").asInt() == 1);
+        eventually(
+                "it is counted",
+                () -> depot.get("/v1/status").json().get("kept_files").asInt() == 1);
     }
 
     @Test
