@@ -47,6 +47,7 @@ What older pages call a *removal* is now a tombstone.
 - [Records larger than memory](large-records.md)
 - [Reclaiming removals](reclaiming.md)
 - [Users, roles and tokens](users.md)
+- [Sending a train only its scope](scopes.md)
 - [What a scoped train answers](scoped-api.md)
 - [Counters and sets](counters-and-sets.md)
 - [Files](files.md)
