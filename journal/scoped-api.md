@@ -46,7 +46,7 @@ The second step is the refill that follows damage to both the log and the store,
 
 Three things were not obvious:
 
-- **A log does not know its scope.** If the store is lost and the flags are widened at the same start, replaying the log would fill the new store with only the old ranges' rows, and it would answer 404 for the rest. So the file `scope` records what the log was sent. A damaged file counts as the empty scope.
+- **A log does not know its scope.** If the store is lost and the flags are widened at the same start, replaying the log would fill the new store with only the old ranges' rows, and it would answer 404 for the rest. So the file `scope` records what the log was sent. If that is lost too, the log counts as having the empty scope.
 - **A blind write replaces all that its replica has shown,** and the shown map covers the new ranges too, though no client could read them. So `keep` writes to them get 503 during the refill. Before it they are concurrent writes, as outside any scope.
 - **The train must never say `current` between the steps.** Otherwise a script that waits for that state would go on to a 503.
 

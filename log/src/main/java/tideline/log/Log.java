@@ -81,6 +81,11 @@ public final class Log implements AutoCloseable {
         return files.contains(OpenSpans.NAME) || !SegmentName.among(files).isEmpty();
     }
 
+    /** Whether it lacks the rows of some writes that its maps count, as a scoped train's does. */
+    public boolean hasHadSparseBlocks() {
+        return !catalog.index().open().sparse().isEmpty();
+    }
+
     /**
      * The time from which a new process counts on: that of the last arrival, if there is one. The log so ages only while
      * it is open, and a wall clock that is wrong at some start does not make it look old.

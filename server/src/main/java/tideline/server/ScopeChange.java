@@ -1,5 +1,6 @@
 package tideline.server;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,11 +61,10 @@ final class ScopeChange {
         Scope wanted = config.scope();
         boolean hasRows = !store.applied().isEmpty();
         Scope kept = hasRows ? wanted.intersect(store.scope()) : wanted;
-        // The store may have been lost, or put back from a copy. If the file is damaged, the store must speak for both.
-        if (before != null
-                && !storage.log().extent().newest().isEmpty()
-                && !(hasRows && before.equals(SavedScope.UNREADABLE))) {
-            kept = kept.intersect(before.logged());
+        // The store may have been lost, or put back from a copy. Without the file, the store must speak for both.
+        SavedScope ofLog = Objects.requireNonNullElse(before, SavedScope.UNREADABLE);
+        if (storage.log().hasHadSparseBlocks() && !(hasRows && ofLog.equals(SavedScope.UNREADABLE))) {
+            kept = kept.intersect(ofLog.logged());
         }
         requireAllowed(config, kept);
         Scope shown = before == null || storage.outbox().shown().isEmpty() ? kept : kept.intersect(before.shown());

@@ -120,13 +120,15 @@ class ScopeChangeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aLogThatHasLostItsStoreIsNotTakenForOneOfTheNewScope(boolean isScopeFileDamaged) throws Exception {
+    @ValueSource(strings = {"sound", "damaged", "lost"})
+    void aLogThatHasLostItsStoreIsNotTakenForOneOfTheNewScope(String scopeFile) throws Exception {
         startCurrent("a");
         train.close();
         FileTrees.delete(dir.resolve("train-1/store"));
-        if (isScopeFileDamaged) {
+        if (scopeFile.equals("damaged")) {
             Files.writeString(dir.resolve("train-1/scope"), "rotten");
+        } else if (scopeFile.equals("lost")) {
+            Files.delete(dir.resolve("train-1/scope"));
         }
         tunnel.enter();
         train = start("a b");
