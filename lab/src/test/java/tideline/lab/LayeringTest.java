@@ -162,6 +162,7 @@ class LayeringTest {
                     "tideline.sync.catchup",
                     "tideline.sync.delta",
                     "tideline.sync.snapshot.staging",
+                    "tideline.sync.commit",
                     "tideline.sync.custody",
                     "tideline.sync.parcel")
             .should()
