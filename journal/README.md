@@ -49,6 +49,7 @@ What older pages call a *removal* is now a tombstone.
 - [Users, roles and tokens](users.md)
 - [Sending a train only its scope](scopes.md)
 - [What a scoped train answers](scoped-api.md)
+- [How a scoped train uploads, and why its map is no copy](scoped-uploads.md)
 - [Counters and sets](counters-and-sets.md)
 - [Files](files.md)
 - [The sync call and its checkpoints](sync-checkpoints.md)
