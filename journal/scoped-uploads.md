@@ -26,6 +26,7 @@ In a healthy fleet with TLS and 80 commits a second, a link carries no parcel an
 - **That exception was too wide at first.** A blind parcel that only the train has freed can be admitted nowhere else. Two runs in about 1,500 with damage stayed `restoring` for that.
 - **"The API keeps blind `keep` writes outside the scope from being made."** Those two runs had such writes, though their clients asked only for `latest`. While a stamp from far ahead is held, a damaged replica saves `latest` as `keep`. A depot then removed values that the train had never seen. Outside the scope such a write now stays `latest`, with the time of day.
 - **"`accept-loss` need only stop waiting for a stranded train's map."** It also waits for each linked peer's stream to reach the position in its heartbeats, which a stranded train's never does.
+- **"A train that says `stranded` has handed over its parcels."** It had when it first said so, but its clients went on writing, and one run in 1,500 emptied its folder too soon. The status now has a second entry for as long as the depot lacks a parcel.
 - **A record outside the scope is not a missing record.** The search for forks holds each own write against its record. It found every outside write missing, and the repair of a real fork dropped them as replaced. Such a record now counts as unreadable, so nothing is concluded from it and the write is copied whole.
 
 ## The simulator
@@ -57,7 +58,7 @@ The planted faults in `lab/planted/scope-*` were each caught, counting from seed
 
 An eighth, in which the train starts a snapshot for its depot, was not caught in 400 s. By our reading it does no harm, since the pool never gives a snapshot of ranges to a peer that wants more.
 
-SWEEPS
+CI runs 88 fixed seeds with scopes. Fresh ones join it once 10,000 in a row have passed.
 
 ## What is left
 

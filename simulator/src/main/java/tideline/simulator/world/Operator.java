@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -49,17 +50,20 @@ public final class Operator {
     }
 
     /**
-     * Runs until no scoped train has seen writes that a fault has destroyed. Each such train must say that it is stranded, and
-     * must by then have handed over its parcels. It then gets an empty folder.
+     * Runs until no scoped train has seen writes that a fault has destroyed. Each such train must say that it is stranded. It gets
+     * an empty folder once it no longer says that it has writes to hand over, which must be true.
      */
     public void replaceStrandedTrains() {
+        if (!strandedTrains().isEmpty()) {
+            // The operator stops the clients before reading a status.
+            fleet.runUntil(fleet.clients()::allAnswered);
+            fleet.runFor(Duration.ofSeconds(1));
+        }
         long deadline = fleet.nowMillis() + STRANDED_MILLIS;
         for (List<Machine> stranded = strandedTrains(); !stranded.isEmpty(); stranded = strandedTrains()) {
             Violation.unless(fleet.nowMillis() < deadline, "%s is stranded, and does not say so:%n%s", stranded, fleet);
             for (Machine train : stranded) {
-                if (train.isUp()
-                        && train.status().waitingFor().stream()
-                                .anyMatch(wait -> wait.reason() == Wait.Reason.STRANDED)) {
+                if (train.isUp() && mayBeEmptied(train)) {
                     replace(train);
                     deadline = fleet.nowMillis() + STRANDED_MILLIS;
                 }
@@ -67,6 +71,13 @@ public final class Operator {
             stepInIfNeeded();
             fleet.runFor(Duration.ofSeconds(1));
         }
+    }
+
+    private static boolean mayBeEmptied(Machine train) {
+        List<Wait> waits = train.status().waitingFor();
+        return waits.stream()
+                .anyMatch(wait -> wait.reason() == Wait.Reason.STRANDED
+                        && !waits.contains(Wait.forLastParcels(Objects.requireNonNull(wait.peer()))));
     }
 
     private List<Machine> strandedTrains() {

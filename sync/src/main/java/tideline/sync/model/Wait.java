@@ -112,6 +112,13 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                         + ACCEPT_LOSS + " on " + depot);
     }
 
+    public static Wait forLastParcels(String depot) {
+        return new Wait(
+                Reason.OWN_WRITES,
+                depot,
+                "its newest writes have yet to reach " + depot + ", so keep its folder for now");
+    }
+
     public static Wait forAnyDepot() {
         return new Wait(Reason.DEPOT, null, "no depot is answering");
     }

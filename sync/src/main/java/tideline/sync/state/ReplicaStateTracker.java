@@ -227,6 +227,9 @@ public final class ReplicaStateTracker {
             if (depot.callsThisStranded()) {
                 String name = depot.name();
                 waits.add(Pending.behind(Pending.ALREADY, () -> Wait.forStrandedCover(name)));
+                if (!depot.keepsAllParcels()) {
+                    waits.add(Pending.behind(Pending.ALREADY, () -> Wait.forLastParcels(name)));
+                }
             }
         }
         if (cannotRecordLinks && !around.depots().isEmpty()) {

@@ -39,6 +39,9 @@ public interface Surroundings {
         /** Whether it is a depot that has lost writes which this scoped train has seen. */
         boolean callsThisStranded();
 
+        /** Whether it has said that it keeps every write that is unsettled here. */
+        boolean keepsAllParcels();
+
         /** When any byte last came. */
         long heardMillis();
 

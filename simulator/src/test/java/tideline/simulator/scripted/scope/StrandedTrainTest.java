@@ -2,6 +2,7 @@ package tideline.simulator.scripted.scope;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -69,6 +70,24 @@ class StrandedTrainTest extends Script {
         exit.run();
 
         finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void itSaysSoWhileItsFolderHasTheOnlyCopyOfALaterWrite() {
+        fleet.converge();
+        rollBackBothDepots();
+        fleet.runUntil(this::isStranded);
+        Wait handingOver = Wait.forLastParcels("depot-1");
+        assertFalse(train.status().waitingFor().contains(handingOver));
+
+        Runnable unblock = fleet.network().block(train, depots.getFirst());
+        save(train, Op.PUT, Merge.KEEP, "later", Field.of("n", "2"));
+        fleet.runFor(ofSeconds(1));
+        assertTrue(train.status().waitingFor().contains(handingOver));
+
+        unblock.run();
+        fleet.runUntil(() -> !train.status().waitingFor().contains(handingOver));
+        assertEquals(2, depots.getFirst().status().outbox().parkedWrites());
     }
 
     private void rollBackBothDepots() {
