@@ -91,6 +91,7 @@ What older pages call a *removal* is now a tombstone.
 - [Measuring the storm and the evening under real conditions](storm-benchmark.md)
 - [Scheduling a depot's link](depot-link.md)
 - [Packing once for all trains](packing-once.md), with shared scans, parked parcels, and when a train changes depot
+- [A depot's share of the storm](depots-share-of-the-storm.md): trimmed blocks, rests, live headers, and pacing uploads
 - [Trains that serve trains](neighbours.md)
 - [Seeing the whole fleet from any depot](fleet-view.md)
 
@@ -124,6 +125,7 @@ What older pages call a *removal* is now a tombstone.
 - [The client, the page and the runbook](tools.md)
 - [The archive, and walking the runbook from it](release.md)
 - [Restructuring for a newcomer](restructuring.md)
+- [The names and packages of `sync`](names-and-packages-of-sync.md)
 
 ## Checking
 

@@ -46,7 +46,7 @@ A run of 2,400 replicas at 9581d76c was spoiled by full disks, but its counters 
 
 **The trains pay for the echo.** A depot with many trains leaves a train's own few writes in a block, and the train must then repack that block before it logs it. The log's repacking mixes those writes into every block since the train came back, so the longer a catch-up takes, the more of it is repacked. In that run this was 76% of a returning train's commit lane, and about a tenth of its samples. The trains' hosts were the bottleneck, so this comes next. By reading, it is as old as the echo, except that a block which went in parts used to lose those writes at the depot.
 
-Two designs would end it, and neither has been tried. The log's repacking could move a depot's own trains' uploads into blocks of their own, as the broadcast does, if it knew which depend on nothing else in the segment. Or a train could log a block whole, with a note of the ticks to skip, which changes the log's format.
+Two designs would end it, and [the second has since been built](depots-share-of-the-storm.md). The log's repacking could move a depot's own trains' uploads into blocks of their own, as the broadcast does, if it knew which depend on nothing else in the segment. Or a train could log a block whole, with a note of the ticks to skip, which changes the log's format.
 
 **Signing for each train stays.** A receipt that calls a late train's writes settled needs a small signed map, about once a second. That was a fifth of the loop with 1,000 late trains, which makes under 1% of a core for 39. Sending the shared map of 2,400 heads in its place would need a delta against each train's last map, which we expect to cost more than the signature.
 

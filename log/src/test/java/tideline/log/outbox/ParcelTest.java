@@ -4,16 +4,21 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
+import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.record.block.Block;
+import tideline.record.block.Blocks;
 
 class ParcelTest {
     private final Random random = new Random(1);
@@ -45,6 +50,24 @@ class ParcelTest {
         assertFalse(Arrays.equals(
                 Parcel.of(ClockMap.EMPTY, parcel.blocks()).signedBytes(),
                 Parcel.of(parcel.lastTags(), parcel.blocks()).signedBytes()));
+    }
+
+    @Test
+    void aParcelOfATrimmedBlockCanBeReadBack() {
+        Block whole = new MadeUpParcels(1, 5).next(20).blocks().getFirst();
+        var held = CausalContext.ofTicks(
+                ClockMap.of(List.of(whole.writes().getFirst().tag())));
+        Block trimmed = Blocks.trim(whole, held).getFirst();
+        assertTrue(trimmed.isTrimmed());
+
+        byte[] bytes = bytesOf(Parcel.of(ClockMap.EMPTY, List.of(trimmed)), ClockMap.EMPTY);
+
+        assertEquals(
+                trimmed.writes(),
+                Parcel.readFrom(new ByteReader(bytes), ClockMap.EMPTY)
+                        .blocks()
+                        .getFirst()
+                        .writes());
     }
 
     private ClockMap anyMap() {

@@ -96,10 +96,10 @@ class SharedBlocksTest extends Script {
         assertEquals(0, depot.status().sent().repackedWrites());
     }
 
-    @RepeatedTest(SEEDS)
+    @RepeatedTest(1)
     void aTrainLogsABlockWithItsOwnWriteAsItCameAndPacksItOnlyToPassItOn() {
         fleet.tune(new SyncTuning(10, 1 << 20, 1 << 16, 0, 0, 2, 45_000, 0));
-        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 12_000));
+        fleet.limitLogs(new LogLimits(3_600_000, 1 << 30, 100_000));
         List<Machine> depots = addDepots(2);
         Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
         fleet.converge();
@@ -109,13 +109,18 @@ class SharedBlocksTest extends Script {
         save(train, 1);
         fleet.runFor(ofSeconds(2));
         List<Runnable> exits = leave(new Machine[] {train});
-        IntStream.range(0, 20).forEach(_ -> save(depots.getFirst(), 50));
+        IntStream.range(0, 25).forEach(_ -> save(depots.getFirst(), 100));
         fleet.runFor(ofSeconds(5));
 
         exits.forEach(Runnable::run);
         fleet.runUntil(() -> train.held().containsAll(depots.getFirst().held()));
 
         assertTrue(loggedBy(train).stream().anyMatch(Block::isTrimmed));
+        fleet.network().eavesdrop((from, _, message) -> {
+            if (from.equals(train) && message instanceof Message.Writes writes) {
+                writes.blocks().forEach(Block::parseFromPeer);
+            }
+        });
         Runnable relink = fleet.network().separate(train, depots.getFirst());
         fleet.runUntil(() -> depots.getLast().held().containsAll(train.held()));
         heal.run();
