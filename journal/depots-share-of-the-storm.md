@@ -72,3 +72,20 @@ It cannot help the storm of 2,400, whose uploads are small and whose lag comes f
 **Compacting from the first byte** is not built. In `bench catch-up --mbit 5 --writes 4500000 --assets 2000000`, the compacted transfer began 9.3 s after the link, of 36 s in all. That is the most it could save. The train needs the link's rate first, and the depot a sample of its store.
 
 **`bench storm` finishes, with its data verified.** It did so before these changes with `--scale 0.2 --trains 12`, and after them with `--scale 0.1 --trains 12 --outage 3m --within 20s`. Both had 19 replicas on four full cores, so their times mean nothing.
+
+## What a fleet of 2,400 showed afterwards
+
+These are from a run with scoped trains at 2f26a27a, which has the three changes above. None of them is acted on yet.
+
+**Six calm depots' flight recordings** have about 10,200 samples in Java code.
+
+| share of samples | work | what might remove it |
+|---|---|---|
+| 14% | Filtering and packing live slices. | |
+| 9% | Repacking the log. | |
+| 9% | `BlockPacker` for streams to other depots. Two thirds of that is joining small blocks again for each stream. | Join once for all child depots, or send the blocks as they are. |
+| 4% | `Confirmations.ownPartOf`, half of it on the loop. It asks the lineage about every writer in every block sent. | Look up the replica's few own clocks in the block. |
+| 3% | The broadcast's join. | |
+| 1% | `Session.feature`, which looks up the state's exchange at every pump. | Keep that one in a field. |
+
+**Streams between depots restarted often at two depots of 60.** The median depot heard about 60 verdicts from depots in the whole run, and those two 719 and 1,496. The worse one was `catching-up` again and again, and heard from 55 depots. By reading, the others graft their links to a depot that is behind, each stream needs its one catch-up permit, and every release of the permit makes all the waiting streams ask again. That is work which grows with the square of the grafts. We have not reproduced it. `simulate load` with one slow depot is the place to start.
