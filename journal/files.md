@@ -75,9 +75,9 @@ Keepers reclaim a file at different times, so their digests can differ for days.
 - **A lost file.** Four depots were each stopped cleanly and wiped, within a few seconds of simulated time. Each counted on a holder that its view of the fleet still showed, and that had just been wiped. Random seeds never found this, since they have no clean stops. A stopping depot now compares its digests afresh, and one that is stopping too refuses.
 - A 4 GiB file that passed through a train crossed the link twice, which only the status's byte count showed. Chunks that had left the memory were still marked as wanted.
 - Of the first 700 random seeds, six failed because the check expected reclaiming while a thief was not retired, or writes were parked for good. The rule says to wait in both cases, so the check changed. One more found a stall in records, which was fixed there.
-- Of four planted bugs, random seeds catch three, at seeds 1, 30 and 68. The fourth, which skips the search of the log, survived 100 s of seeds, and is caught by two scripts.
+- Of four planted bugs, random seeds catch three, at seeds 1, 3 and 96. The fourth, which skips the search of the log, survived 100 s of seeds on the first version, and is caught by two scripts.
 - **A search that never ended.** After a train's read had failed, the train still meant to cache the file, and searched again at once, for ever. The first version did that too, and no test counted messages after a failure. `FileWorkTest` now does.
-- A train kept a damaged upload for ever, and so never passed `--until-synced`, if the depots reclaimed the file before the train had repaired its copy. One random seed in about 300 showed it. A train now reclaims such a copy too.
+- A train kept a damaged upload for ever, and so never passed `--until-synced`, if the depots reclaimed the file before the train had repaired its copy. One random seed of the first 310 showed it. A train now reclaims such a copy too.
 - The Java client reported a broken pipe for an upload that a mixed fleet had refused. The refusal takes three seconds, which was also how long the library waited before it sent the bytes.
 
 ## Figures
