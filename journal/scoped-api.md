@@ -54,4 +54,4 @@ A read with `wait_for=current&timeout=60s`, which is the obvious thing to send a
 
 We restarted a train 26 times in 150 s with random scopes, full ones included, in and out of tunnels, and killed it about every second time, often half way through the change. None of 3,799 acknowledged writes was lost, no read gave a false 404 or a short page, and its digest and an index's count ended equal to the depot's. With 40,000 records a change took 1 to 5 s. That was one run on a busy machine. The simulator does not change scopes, because both steps are in the server.
 
-Dropping a range is one range deletion in RocksDB, ingested together with the new label, so it takes the same time for any size. Compactions then free the disk.
+Dropping a range is one range deletion in RocksDB, ingested together with the new label, so it takes the same time for any size. Compactions then free the disk. In one run, a full train with 800,000 records started in 2.1 s as it was, and in 2.5 s with a scope of a twentieth. Four seconds later its store had gone from 174 MB to 8.
