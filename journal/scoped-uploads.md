@@ -27,6 +27,7 @@ In a healthy fleet with TLS and 80 commits a second, a link carries no parcel an
 - **"The API keeps blind `keep` writes outside the scope from being made."** Those two runs had such writes, though their clients asked only for `latest`. While a stamp from far ahead is held, a damaged replica saves `latest` as `keep`. A depot then removed values that the train had never seen. Outside the scope such a write now stays `latest`, with the time of day.
 - **"`accept-loss` need only stop waiting for a stranded train's map."** It also waits for each linked peer's stream to reach the position in its heartbeats, which a stranded train's never does.
 - **"A train that says `stranded` has handed over its parcels."** It had when it first said so, but its clients went on writing, and one run in 1,500 emptied its folder too soon. The status now has a second entry for as long as the depot lacks a parcel.
+- **"A plain `accept-loss` frees its parked writes."** The simulated operator always forces, and so hid that. If the train's own earlier write is lost too, the later ones need new tags, which a depot gives another writer's only when forced. A check of the manual's steps on real processes found it.
 - **A record outside the scope is not a missing record.** The search for forks holds each own write against its record. It found every outside write missing, and the repair of a real fork dropped them as replaced. Such a record now counts as unreadable, so nothing is concluded from it and the write is copied whole.
 
 ## The simulator

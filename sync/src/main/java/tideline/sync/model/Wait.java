@@ -108,8 +108,8 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                 depot,
                 "it has seen writes that the depots have lost, and a scoped train cannot give them back, so its later writes stay parked at "
                         + depot
-                        + ". If no full train or backup has them, export this train's records, start it on an empty folder, and run "
-                        + ACCEPT_LOSS + " on " + depot);
+                        + ". If no full train or backup has them, export this train's records, start it on an empty folder, and run 'tideline accept-loss --force' on "
+                        + depot);
     }
 
     public static Wait forLastParcels(String depot) {

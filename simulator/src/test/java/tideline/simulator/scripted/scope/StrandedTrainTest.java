@@ -90,8 +90,32 @@ class StrandedTrainTest extends Script {
         assertEquals(2, depots.getFirst().status().outbox().parkedWrites());
     }
 
-    private void rollBackBothDepots() {
+    /** Its own lost write leaves a hole in its clock, so the depot must give the later one a new tag. */
+    @RepeatedTest(SEEDS)
+    void theCommandThatItNamesFreesAWriteThatFollowsALostOneOfItsOwn() {
+        fleet.converge();
         List<DiskImage> images = depots.stream().map(Machine::backUp).toList();
+        save(train, Op.PUT, Merge.KEEP, "settled", Field.of("n", "0"));
+        runUntilOutboxIsEmpty(train);
+        rollBackTo(images);
+        fleet.runUntil(this::isStranded);
+        boolean isForced = train.status().waitingFor().stream()
+                .anyMatch(wait -> wait.message().contains("accept-loss --force"));
+
+        train.restore(DiskImage.blank());
+        train.start();
+        fleet.runFor(ofSeconds(10));
+        depots.getFirst().acceptLoss(isForced);
+
+        fleet.converge();
+        assertNotNull(read(depots.getLast(), "own"));
+    }
+
+    private void rollBackBothDepots() {
+        rollBackTo(depots.stream().map(Machine::backUp).toList());
+    }
+
+    private void rollBackTo(List<DiskImage> images) {
         save(depots.getLast(), 20);
         fleet.converge();
         depots.getFirst().restore(images.getFirst());
