@@ -23,6 +23,7 @@ import tideline.record.entry.StoredRecord;
 import tideline.record.large.LargeRecord;
 import tideline.record.merge.RecordState;
 import tideline.record.update.BlindMarks;
+import tideline.record.update.FieldParts;
 import tideline.record.update.PartName;
 import tideline.record.update.UpdatedFields;
 
@@ -93,32 +94,30 @@ public final class BlindRemovals {
         removeFor(blind, former, choosesShown, true);
     }
 
-    private void removeFor(Write blind, FormerWrites former, boolean choosesShown, boolean mayDelete) {
-        BlindEdit edit = BlindEdit.of(blind);
-        List<Field> marks = List.of();
+    private void removeFor(Write blind, FormerWrites former, boolean choosesShown, boolean isLate) {
         updated.note(blind.key(), blind.fields());
+        Map<String, FieldParts> parts = Map.of();
         if (updated.mayMeet(blind.op(), blind.key(), blind.fields())) {
             Set<String> named = blind.fields().stream()
                     .map(field -> PartName.fieldOf(field.name()))
                     .collect(Collectors.toSet());
-            var changes = new BlindMarks(
-                    blind,
-                    HeldParts.in(recordOf(blind.key()), named, blind.op() != Op.PATCH),
-                    former::lastTickOf,
-                    totals);
-            edit = edit.alsoRemoving(changes.removed());
-            marks = changes.marks();
+            parts = HeldParts.in(recordOf(blind.key()), named, blind.op() != Op.PATCH);
         }
+        var changes = new BlindMarks(blind, parts, former::lastTickOf, totals);
         var removal = new OwedRemovals.Removal(List.of(), false);
         if (blind.merge() == Merge.KEEP) {
             var owed = new OwedRemovals();
-            owed.add(edit, blind.stamp());
+            owed.add(BlindEdit.of(blind).alsoRemoving(changes.removed()), blind.stamp());
             removal = removalOf(blind.key(), owed, former, choosesShown);
-        } else if (!marks.isEmpty() && blind.op() != Op.PATCH) {
+        }
+        boolean isWhole = blind.op() != Op.PATCH;
+        List<Field> marks =
+                changes.marks(isWhole && (!isLate || !removal.replaces().isEmpty()));
+        if (!marks.isEmpty() && isWhole && blind.merge() == Merge.LATEST) {
             // Or the blind write would hide them.
             lastStamp = Math.max(lastStamp, blind.stamp());
         }
-        remove(blind.key(), new OwedRemovals.Removal(removal.replaces(), mayDelete && removal.isGone()), marks);
+        remove(blind.key(), new OwedRemovals.Removal(removal.replaces(), isLate && removal.isGone()), marks);
     }
 
     private StoredRecord recordOf(Key key) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import tideline.clock.Tag;
@@ -30,10 +31,12 @@ public final class BlindMarks {
     }
 
     private final Write blind;
+    private final Map<String, FieldParts> held;
     private final LongUnaryOperator lastSeenTick;
     private final TotalsLog log;
-    private final List<Field> marks = new ArrayList<>();
-    private final List<String> removed = new ArrayList<>();
+
+    /** The fields that it sets or removes. */
+    private final List<FieldParts> replaced;
 
     /**
      * @param held as for a {@link RecordUpdater}
@@ -41,35 +44,45 @@ public final class BlindMarks {
      */
     public BlindMarks(Write blind, Map<String, FieldParts> held, LongUnaryOperator lastSeenTick, TotalsLog log) {
         this.blind = blind;
+        this.held = held;
         this.lastSeenTick = lastSeenTick;
         this.log = log;
         Set<String> named = blind.fields().stream().map(Field::name).collect(Collectors.toSet());
-        held.values().stream()
+        replaced = held.values().stream()
                 .filter(field -> blind.op() != Op.PATCH || named.contains(field.field))
-                .forEach(this::cancel);
+                .toList();
+    }
+
+    /** The names of the parts in which the write removes all that it had seen. */
+    public List<String> removed() {
+        return replaced.stream()
+                .flatMap(field -> field.cancellable().stream())
+                .map(PartName::text)
+                .toList();
+    }
+
+    /**
+     * Only those that the record lacks, since a write may be gone through many times.
+     *
+     * @param repeats whether the record's lasting marks are about to be removed or hidden, and so must be given again
+     */
+    public List<Field> marks(boolean repeats) {
+        List<Field> marks = new ArrayList<>();
+        for (FieldParts field : replaced) {
+            marks.addAll(
+                    Cancellation.marksFor(field, repeats, "", (name, total) -> seenOf(field, name, total, marks::add)));
+        }
         Map<String, List<PlainArray>> arrays = new HashMap<>();
         for (Field field : blind.fields()) {
             if (field.json() == null
                     && PartName.parse(field.name()) instanceof PartName element
                     && held.get(element.field()) instanceof FieldParts set) {
                 PlainArray.markPulled(element, arrays.computeIfAbsent(set.field, _ -> seenArraysOf(set)))
+                        .filter(mark -> !set.has(mark))
                         .ifPresent(marks::add);
             }
         }
-    }
-
-    public List<Field> marks() {
         return marks;
-    }
-
-    /** The names of the parts in which the write removes all that it had seen. */
-    public List<String> removed() {
-        return removed;
-    }
-
-    private void cancel(FieldParts field) {
-        marks.addAll(Cancellation.marksFor(field, blind.op() != Op.PATCH, "", this::seenOf));
-        field.cancellable().forEach(name -> removed.add(name.text()));
     }
 
     private List<PlainArray> seenArraysOf(FieldParts set) {
@@ -81,7 +94,7 @@ public final class BlindMarks {
     }
 
     /** If the source has gone on since and no log says from where, it cancels nothing, and readers are shown both sums. */
-    private List<RunningTotal> seenOf(PartName name, FieldValue value) {
+    private List<RunningTotal> seenOf(FieldParts field, PartName name, FieldValue value, Consumer<Field> doubts) {
         List<RunningTotal> totals = RunningTotal.parse(value.json());
         if (isSeen(value) || totals.isEmpty() || !name.source().matches("[0-9a-f]{16}")) {
             return totals;
@@ -91,7 +104,15 @@ public final class BlindMarks {
         var lastSeen = new Tag(source, lastSeenTick.applyAsLong(source));
         boolean isCopy = value.head().clock() != source;
         RunningTotal most = isCopy ? total : total.previous();
-        if (Math.max(1, total.earliestTick()) > lastSeen.tick() || most.count() == 0) {
+        var doubt = new PartName(
+                name.field(),
+                Kind.DOUBT,
+                "%s/%x.%x"
+                        .formatted(
+                                name.source(), blind.tag().clock(), blind.tag().tick()));
+        if (Math.max(1, total.earliestTick()) > lastSeen.tick()
+                || most.count() == 0
+                || field.parts.containsKey(doubt)) {
             return List.of();
         }
         List<RunningTotal> seen =
@@ -102,10 +123,7 @@ public final class BlindMarks {
                         .flatMap(json -> RunningTotal.parse(json).stream())
                         .map(RunningTotal::previous)
                         .toList();
-        String id = "%s/%x.%x"
-                .formatted(name.source(), blind.tag().clock(), blind.tag().tick());
-        marks.add(new PartName(name.field(), Kind.DOUBT, id)
-                .holding(RunningTotal.toJson(seen.isEmpty() ? List.of(most) : List.of())));
+        doubts.accept(doubt.holding(RunningTotal.toJson(seen.isEmpty() ? List.of(most) : List.of())));
         return seen;
     }
 }

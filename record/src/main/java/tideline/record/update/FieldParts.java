@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -108,6 +109,11 @@ public final class FieldParts {
                 .flatMap(part -> part.getValue().stream()
                         .filter(value -> value.head().clock() == clock)
                         .map(value -> new Field(part.getKey().text(), value.json())));
+    }
+
+    boolean has(Field part) {
+        return parts.getOrDefault(PartName.parse(part.name()), List.of()).stream()
+                .anyMatch(value -> Arrays.equals(value.json(), part.json()));
     }
 
     /** The parts that go when the field is set or removed. */

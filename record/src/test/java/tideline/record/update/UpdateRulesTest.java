@@ -179,7 +179,7 @@ class UpdateRulesTest {
             throw new AssertionError("the log cannot be asked about that clock");
         });
 
-        assertEquals(List.of(), marks.marks());
+        assertEquals(List.of(), marks.marks(true));
     }
 
     @Test
@@ -204,6 +204,43 @@ class UpdateRulesTest {
         ann.apply(blind);
 
         assertEquals("3", ann.get("n"));
+    }
+
+    /** After {@code accept-loss} a replica goes through such writes every few seconds, for as long as any need is missing. */
+    @Test
+    void aBlindWriteThatIsGoneThroughAgainWritesNothingMore() {
+        for (Op op : Op.values()) {
+            for (Merge merge : Merge.values()) {
+                var source = new UpdatingReplica(world, "source");
+                source.patch(inc(1));
+                source.patch(Field.of("n", "0"), Field.of("s", "[1]"));
+                Tag seen = source.patch(inc(1)).getFirst().tag();
+                List<Field> fields = op == Op.PATCH && merge == Merge.KEEP
+                        ? List.of(Field.of("n", "0"), pull("1"))
+                        : op == Op.DELETE ? List.of() : List.of(Field.of("n", "0"));
+                var blind = new Write(
+                        new Tag(world.openClock("bob"), 1),
+                        Stamps.next(0, ++world.nowMillis),
+                        op,
+                        merge,
+                        KEY,
+                        fields,
+                        List.of());
+                increments(source, 1, 2);
+                source.apply(blind);
+
+                List<Integer> counts = new ArrayList<>();
+                for (int pass = 0; pass < 2; pass++) {
+                    var removals = new BlindRemovals(
+                                    _ -> source.state, new Tag(world.openClock("depot"), 1), 0, ++world.nowMillis)
+                            .withUpdates(world.filter, BlindMarks.TotalsLog.NONE);
+                    removals.addLate(blind, new FormerWrites(world.lineage, "bob", ClockMap.of(List.of(seen))), true);
+                    removals.writes().forEach(source::apply);
+                    counts.add(removals.writes().size());
+                }
+                assertEquals(List.of(1, 0), counts, op + " " + merge);
+            }
+        }
     }
 
     @Test
