@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tideline.record.block.Block;
 import tideline.record.block.DecodedBlock;
 import tideline.sync.host.Environment;
@@ -15,22 +16,41 @@ import tideline.sync.host.Lane;
  * the log. So when cores are short, nearby streams gather at one position, and each block is decoded once for all of them.
  */
 final class SliceWorkers {
-    /** In shortest backlogs. To catch up over so much takes half a second, which is all that a stream is kept waiting for it. */
-    private static final int NEARBY_BACKLOGS = 20;
+    /** In shortest backlogs. To catch up over so much takes a few cores half a second, which the link's window covers. */
+    private static final int NEARBY_BACKLOGS = 60;
 
-    /** A few seconds of the fleet's writes, or a few of the log's largest blocks. */
-    private static final long CACHED_BYTES_A_THREAD = 24 << 20;
+    /** A few seconds of the fleet's writes, or about two of the log's largest blocks. */
+    private static final long CACHED_BYTES_A_THREAD = 20 << 20;
+
+    /** A job can take less time than the loop needs to hand out the next, so that one is in the lane already. */
+    private static final int JOBS_A_THREAD = 2;
+
+    /** As many as the lane has. */
+    private static final int MOST_THREADS = 16;
 
     private static final long IDLE_MILLIS = 5_000;
 
-    private record Job(long position, Runnable start) {}
+    private static final class Job {
+        final long position;
+        final Consumer<Job> start;
+
+        /** Whether its blocks have yet to be decoded, as far as is known. */
+        boolean decodes;
+
+        Job(long position, boolean decodes, Consumer<Job> start) {
+            this.position = position;
+            this.decodes = decodes;
+            this.start = start;
+        }
+    }
 
     private final Environment env;
     private final Lane lane;
     private final int threads;
     private final DecodedCache cache;
     private final List<Job> waiting = new ArrayList<>();
-    private int running;
+    private final List<Job> running = new ArrayList<>();
+    private int messages;
     private long usedMillis;
     private boolean isCacheInUse;
 
@@ -45,14 +65,22 @@ final class SliceWorkers {
         return new SliceWorkers(env, Lane.LIVE, 2, CACHED_BYTES_A_THREAD);
     }
 
-    /** They leave half of the cores to the depot's other work. */
     static SliceWorkers forBacklogs(Environment env) {
-        int threads = Math.max(2, env.host().processors().count() / 2);
-        return new SliceWorkers(env, Lane.BULK, threads, (2 + threads) * CACHED_BYTES_A_THREAD);
+        int threads = Math.clamp(env.host().processors().count(), 2, MOST_THREADS);
+        return new SliceWorkers(env, Lane.BULK, threads, (1 + threads) * CACHED_BYTES_A_THREAD);
     }
 
     int threads() {
         return threads;
+    }
+
+    /** How many are being made, and so hold rows on the heap. */
+    int messages() {
+        return messages;
+    }
+
+    void countMessages(int change) {
+        messages += change;
     }
 
     /** For a job to call. */
@@ -62,30 +90,32 @@ final class SliceWorkers {
 
     /** On the loop, as is {@code then}. */
     <T> void run(long position, Supplier<T> work, Consumer<T> then) {
-        waiting.add(new Job(
-                position,
-                () -> env.loop().offload(lane, work, result -> {
-                    env.counters().writesRepacked += cache.takeCount();
-                    // While it still counts as running, so that the stream's next job competes for its place.
-                    then.accept(result);
-                    running--;
-                    startJobs();
-                })));
+        add(position, false, work, then);
+    }
+
+    /** Likewise, for work that needs the blocks at that position {@link #decoded}. */
+    <T> void runDecoding(long position, Supplier<T> work, Consumer<T> then) {
+        add(position, true, work, then);
+    }
+
+    private <T> void add(long position, boolean decodes, Supplier<T> work, Consumer<T> then) {
+        waiting.add(new Job(position, decodes, job -> env.loop().offload(lane, work, result -> {
+            env.counters().writesRepacked += cache.takeCount();
+            waiting.forEach(other -> other.decodes &= !decodes || other.position != position);
+            // While it still counts as running, so that the stream's next job competes for its place.
+            then.accept(result);
+            running.remove(job);
+            startJobs();
+        })));
         startJobs();
     }
 
     private void startJobs() {
         usedMillis = env.nowMillis();
-        while (running < threads && !waiting.isEmpty()) {
-            long nearby = waiting.getFirst().position()
-                    - NEARBY_BACKLOGS * env.tuning().liveWrites();
-            Job next = waiting.stream()
-                    .filter(job -> job.position() >= nearby)
-                    .min(Comparator.comparingLong(Job::position))
-                    .orElseThrow();
-            waiting.remove(next);
-            running++;
-            next.start().run();
+        while (running.size() < JOBS_A_THREAD * threads && next() instanceof Job job) {
+            waiting.remove(job);
+            running.add(job);
+            job.start.accept(job);
         }
         if (!isCacheInUse) {
             isCacheInUse = true;
@@ -93,8 +123,27 @@ final class SliceWorkers {
         }
     }
 
+    private @Nullable Job next() {
+        List<Job> ready = waiting.stream().filter(job -> !wouldWait(job)).toList();
+        return ready.stream()
+                .filter(job -> job.position
+                        >= ready.getFirst().position - NEARBY_BACKLOGS * env.tuning().liveWrites())
+                .min(Comparator.comparingLong(job -> job.position))
+                .orElse(null);
+    }
+
+    /** Its thread would stand idle while another decodes the same blocks. */
+    private boolean wouldWait(Job job) {
+        for (int i = 0; job.decodes && i < running.size(); i++) {
+            if (running.get(i).decodes && running.get(i).position == job.position) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void clearCacheOnceIdle() {
-        if (running > 0 || env.nowMillis() - usedMillis < IDLE_MILLIS) {
+        if (!running.isEmpty() || env.nowMillis() - usedMillis < IDLE_MILLIS) {
             env.loop().schedule(IDLE_MILLIS, this::clearCacheOnceIdle);
         } else {
             isCacheInUse = false;

@@ -28,6 +28,15 @@ final class Slicer implements SliceSource {
     /** A job filters at least this share of the shortest backlog, so that a live slice is usually one job. */
     private static final int JOBS_TO_A_BACKLOG = 3;
 
+    /** The rows of all the messages that are being made take about this share of the heap at most, so a crowd gets smaller slices. */
+    private static final int HEAP_ONE_IN = 10;
+
+    /** How much more a row takes on the heap than in a slice. */
+    private static final int UNPACKED_GROWTH = 12;
+
+    /** More would only make the rounds, and so the slices, uneven. */
+    private static final int MOST_THREADS_A_ROUND = 6;
+
     private static final double FIRST_SHARE_OF_BYTES = 0.1;
 
     private final Environment env;
@@ -92,8 +101,12 @@ final class Slicer implements SliceSource {
 
         Message(Wanted wanted, Consumer<Outcome> then) {
             this.wanted = wanted;
-            this.then = then;
             workers = wanted.isBacklog() ? backlogs : live;
+            workers.countMessages(1);
+            this.then = outcome -> {
+                workers.countMessages(-1);
+                then.accept(outcome);
+            };
             mostBytes = Math.min(wanted.mostBytes(), messageBytes);
             through = wanted.from();
             reach = through;
@@ -102,7 +115,7 @@ final class Slicer implements SliceSource {
         void startRound() {
             long from = through;
             // Half of a usual read is about one of the log's largest blocks.
-            double bytesForAllThreads = workers.threads() * (env.tuning().readBytes() / 2.0);
+            double bytesForAllThreads = Math.min(workers.threads(), MOST_THREADS_A_ROUND) * (env.tuning().readBytes() / 2.0);
             int bytes = (int) Math.ceil(Math.min(bytesForAllThreads, (mostBytes - packedBytes) / shareOfBytes));
             Supplier<LogRead> read = wanted.log().from(from, bytes);
             workers.run(
@@ -118,7 +131,7 @@ final class Slicer implements SliceSource {
             long position = through;
             for (int i = 0; i < jobs.size(); i++) {
                 int job = i;
-                workers.run(position, () -> filter(jobs.get(job), workers), filtered -> {
+                workers.runDecoding(position, () -> filter(jobs.get(job), workers), filtered -> {
                     done.set(job, filtered);
                     if (--left[0] == 0) {
                         onFiltered(round, done.stream().flatMap(List::stream).toList());
@@ -150,6 +163,7 @@ final class Slicer implements SliceSource {
 
         private boolean isFullAfter(List<Piece> lastRound) {
             return packedBytes >= mostBytes
+                    || packedBytes * UNPACKED_GROWTH * workers.messages() >= (double) env.host().heapBytes() / HEAP_ONE_IN
                     || logBytes >= (long) MOST_READS * env.tuning().readBytes()
                     || !Piece.fitOneBlock(
                             Stream.concat(pieces.stream(), lastRound.stream()).toList());
