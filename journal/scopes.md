@@ -34,7 +34,7 @@ Sorted runs save 1% of the bytes, cost every depot an eighth of a core for ever,
 | Filtered backlogs run together: twelve trains at once | the last after 65 s, 89 CPU-seconds, 12 decodings | 19 s, 29 CPU-seconds, 1 decoding |
 | A live slice just after each heartbeat | an extra map after up to 6 heartbeats of 20 | none |
 
-The last row is from the simulator. The twelve trains were stubs that confirm and discard, so that the depot had the cores, and it filtered on two threads. Stubs do not report what has arrived, which may have made the queue stricter than real trains would. When they came 1.5 s apart, the slowest took 24 s, and the depot used 50 CPU-seconds and decoded the log 6.9 times.
+The last row is from the simulator. The twelve trains were stubs that confirm and discard, so that the depot had the cores, and it filtered on two threads. Stubs do not report what has arrived, which may have made the queue stricter than real trains would.
 
 A depot also makes the next slice while the link carries the last. We found that by reading, and could not measure it alone: with 30,000 live writes a second, the three cores were the limit both with it and without it, at 23 to 25 s.
 
@@ -53,13 +53,28 @@ One backlog took 5.6 CPU-seconds on the filtering threads:
 | packing | 17% |
 | reading the log, and the rest | 7% |
 
-So only about a quarter is work that each train needs for itself. Streams therefore take turns at the threads, but a job gives way to one that is up to two million writes further back. When cores are short, streams gather at one position and share a small cache of decoded blocks. When they are not short, nothing needs sharing.
+So only about a quarter is work that each train needs for itself. The rest can be shared through a small cache of decoded blocks, but only by streams that are at one position at one time.
+
+## Making a crowd share
+
+The first run of 2,400 replicas was bound by its depots' filtering. A depot with 39 returning trains filtered on less than one core, with its machine half idle, and most trains were still behind 90 s after the last had returned. That build ran backlogs one after another, as the first wrong guess below explains. We then tried the order of jobs on one depot with a heap of 768 MB, which was told that it had four cores:
+
+| stubs | the order of jobs | slowest train | CPU-seconds | decodings |
+|---|---|---|---|---|
+| 12 at once | in turn, on two threads, giving way to any two million writes behind (default heap) | 19 s | 29 | 1 |
+| 12 at once | on all threads, with two jobs in the lane for each, and none waiting for a block that another is decoding | 11 s | 22 | 1 |
+| 39, 1.5 s apart | likewise, giving way to any six million writes behind | 41 s | 159 | 20.5 |
+| 39, 1.5 s apart | **the furthest on first,** giving way to any two million behind | 21 s | 151 | 14.9 |
+
+Giving way over a long distance was the worst of both. Each newcomer still decoded alone until it reached the crowd, and the crowd waited for every one of them. What saves work is that newcomers wait at the start while the cores are busy, and then set off together. With idle cores nobody waits, and nothing needs sharing. The same order puts a live stream that has slipped before every backlog.
+
+A crowd holds its rows unpacked until each slice is full, so slices shrink to keep all of them within a tenth of the heap. On 768 MB, collections still paused the depot for 12 s in all during the last run, and the longest took 0.17 s.
 
 ## Options that we did not take
 
 - **Skipping the values of unwanted rows.** Each column predicts a number from the one before, so a skip must still unpack it, and saves only the printing. The profile puts that at about 15%, for a second way through every kind of column.
-- **An index of each segment, in 128 ranges of keys.** In the prototype it took 6% of a core and a second copy of the log, and a train then cost 1.3 to 1.7 CPU-seconds. Twelve trains that come together cost about as much without it. It would help trains that come a few seconds apart, and it needs no change to the protocol. Build it if a storm is bound by its depots' cores.
-- **Always running the job that is furthest back.** It shares the most, but each newcomer would stop every slow link until it had passed them, and the slow links are the p99. We changed it on that argument, and did not measure it.
+- **An index of each segment, in 128 ranges of keys.** In the prototype it took 6% of a core and a second copy of the log, and a train then cost 1.3 to 1.7 CPU-seconds. Twelve trains that come together cost about as much without it. It would cut the work for trains that come a few seconds apart by more than half, and it needs no change to the protocol. It is the next step if a storm is still bound by its depots' cores.
+- **Always running the job that is furthest back.** The first run of 2,400 had that order. Streams with a megabyte left got 2 to 6 KB a second, because each newcomer stopped them until it had passed them.
 - **Choosing between a delta and a snapshot by measured rates,** as a full train does. Each scope would need a sample of the store of its own, in a storm. A fixed rule of 30 million writes and 20 minutes keeps storms exact, and sends the evening's trains their ranges.
 
 ## Unsettled writes

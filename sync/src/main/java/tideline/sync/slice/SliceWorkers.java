@@ -12,12 +12,13 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 
 /**
- * Runs the jobs of many streams, a few at a time and in turn. But a job gives its turn to any that is a little further back in
- * the log. So when cores are short, nearby streams gather at one position, and each block is decoded once for all of them.
+ * Runs the jobs of many streams, a few at a time. The streams that are furthest on in the log go first, and among those that
+ * are near each other, the last does. So when cores are short, those that have begun finish, while newcomers gather at the
+ * start. Those then move on together, and each block is decoded once for all of them.
  */
 final class SliceWorkers {
-    /** In shortest backlogs. To catch up over so much takes a few cores half a second, which the link's window covers. */
-    private static final int NEARBY_BACKLOGS = 60;
+    /** In shortest backlogs. It is about a minute of the fleet's writes, and takes one core half a second to decode. */
+    private static final int NEARBY_BACKLOGS = 20;
 
     /** A few seconds of the fleet's writes, or about two of the log's largest blocks. */
     private static final long CACHED_BYTES_A_THREAD = 20 << 20;
@@ -99,14 +100,17 @@ final class SliceWorkers {
     }
 
     private <T> void add(long position, boolean decodes, Supplier<T> work, Consumer<T> then) {
-        waiting.add(new Job(position, decodes, job -> env.loop().offload(lane, work, result -> {
-            env.counters().writesRepacked += cache.takeCount();
-            waiting.forEach(other -> other.decodes &= !decodes || other.position != position);
-            // While it still counts as running, so that the stream's next job competes for its place.
-            then.accept(result);
-            running.remove(job);
-            startJobs();
-        })));
+        waiting.add(new Job(
+                position,
+                decodes,
+                job -> env.loop().offload(lane, work, result -> {
+                    env.counters().writesRepacked += cache.takeCount();
+                    waiting.forEach(other -> other.decodes &= !decodes || other.position != position);
+                    // While it still counts as running, so that the stream's next job competes for its place.
+                    then.accept(result);
+                    running.remove(job);
+                    startJobs();
+                })));
         startJobs();
     }
 
@@ -125,9 +129,10 @@ final class SliceWorkers {
 
     private @Nullable Job next() {
         List<Job> ready = waiting.stream().filter(job -> !wouldWait(job)).toList();
+        long furthest = ready.stream().mapToLong(job -> job.position).max().orElse(0);
         return ready.stream()
                 .filter(job -> job.position
-                        >= ready.getFirst().position - NEARBY_BACKLOGS * env.tuning().liveWrites())
+                        >= furthest - NEARBY_BACKLOGS * env.tuning().liveWrites())
                 .min(Comparator.comparingLong(job -> job.position))
                 .orElse(null);
     }

@@ -115,7 +115,8 @@ final class Slicer implements SliceSource {
         void startRound() {
             long from = through;
             // Half of a usual read is about one of the log's largest blocks.
-            double bytesForAllThreads = Math.min(workers.threads(), MOST_THREADS_A_ROUND) * (env.tuning().readBytes() / 2.0);
+            double bytesForAllThreads = Math.min(workers.threads(), MOST_THREADS_A_ROUND)
+                    * (env.tuning().readBytes() / 2.0);
             int bytes = (int) Math.ceil(Math.min(bytesForAllThreads, (mostBytes - packedBytes) / shareOfBytes));
             Supplier<LogRead> read = wanted.log().from(from, bytes);
             workers.run(
@@ -163,7 +164,8 @@ final class Slicer implements SliceSource {
 
         private boolean isFullAfter(List<Piece> lastRound) {
             return packedBytes >= mostBytes
-                    || packedBytes * UNPACKED_GROWTH * workers.messages() >= (double) env.host().heapBytes() / HEAP_ONE_IN
+                    || packedBytes * UNPACKED_GROWTH * workers.messages()
+                            >= (double) env.host().heapBytes() / HEAP_ONE_IN
                     || logBytes >= (long) MOST_READS * env.tuning().readBytes()
                     || !Piece.fitOneBlock(
                             Stream.concat(pieces.stream(), lastRound.stream()).toList());
