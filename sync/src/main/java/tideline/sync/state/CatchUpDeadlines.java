@@ -142,6 +142,14 @@ public final class CatchUpDeadlines {
                 .orElse(null);
     }
 
+    /** The maps whose time is up, as one. */
+    ClockMap overdue(long nowMillis) {
+        return maps.stream()
+                .filter(target -> target.dueMillis <= nowMillis)
+                .map(target -> target.map)
+                .reduce(ClockMap.EMPTY, ClockMap::union);
+    }
+
     Optional<ClockMap> firstUnmetMap() {
         return Optional.ofNullable(maps.peek()).map(target -> target.map);
     }

@@ -59,6 +59,9 @@ public final class PeerAnnouncements {
 
     private Regard regard = Regard.FULL;
 
+    /** What was overdue as the peer became a straggler. Its target has usually the same, unless a namesake has ended that. */
+    private ClockMap owedByStraggler = ClockMap.EMPTY;
+
     /** Whether the last heartbeat has been judged as a stream's. Its sender may have been put on standby only for its silence since. */
     private boolean wereLagsStreamed;
 
@@ -158,6 +161,9 @@ public final class PeerAnnouncements {
     }
 
     void regardAs(Regard now) {
+        if (now.isStraggler() && !regard.isStraggler() && hasYieldedTarget()) {
+            owedByStraggler = deadlines.overdue(env.nowMillis()).union(shareDeadlines.overdue(env.nowMillis()));
+        }
         regard = now;
         if (!regard.takesLags()) {
             lastShared = null;
@@ -306,8 +312,13 @@ public final class PeerAnnouncements {
 
     /** When a depot's announcements stop this replica from being current, unless more arrives. */
     public long dueMillis(long heardMillis) {
-        long announcedMillis = Math.min(deadlines.dueMillis(), shareDeadlines.dueMillis());
-        return regard.isStraggler() ? CatchUpDeadlines.NEVER : Math.min(announcedMillis, queuedDueMillis(heardMillis));
+        if (regard.isStraggler()) {
+            if (readable.firstMissing(owedByStraggler, 0) == owedByStraggler.size()) {
+                owedByStraggler = ClockMap.EMPTY;
+            }
+            return owedByStraggler.isEmpty() ? CatchUpDeadlines.NEVER : Pending.ALREADY;
+        }
+        return Math.min(Math.min(deadlines.dueMillis(), shareDeadlines.dueMillis()), queuedDueMillis(heardMillis));
     }
 
     /**

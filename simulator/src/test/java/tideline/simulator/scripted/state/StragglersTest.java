@@ -80,6 +80,32 @@ class StragglersTest extends LargeFleetScript {
     }
 
     @RepeatedTest(SEEDS)
+    void aStragglersOverdueWritesAreAwaitedThoughANamesakeHasEndedItsTarget() {
+        Machine slow = depot(6);
+        Machine waiting = depot(1);
+        Runnable exit = fleet.network().isolate(slow);
+        fleet.runFor(ofSeconds(50));
+        Machine namesake = fleet.addClone(slow);
+        Runnable namesakeLinks = fleet.network().isolate(namesake);
+        for (int i = 0; i < 40; i++) {
+            saveBacklog(slow);
+        }
+        WriteSet backlog = slow.held();
+        slowDown(slow);
+        exit.run();
+        become(CATCHING_UP, waiting);
+
+        fleet.runFor(ofSeconds(10));
+        namesakeLinks.run();
+        fleet.runFor(ofSeconds(40));
+        namesake.kill();
+        fleet.runUntil(() -> !waiting.status().stragglers().isEmpty());
+
+        assertFalse(waiting.shown().containsAll(backlog));
+        stay(CATCHING_UP, ofSeconds(2), waiting);
+    }
+
+    @RepeatedTest(SEEDS)
     void aDepotThatLosesItsMajorityWaitsForItsStragglerAgain() {
         Machine slow = depot(6);
         Machine watcher = depot(1);
