@@ -31,6 +31,7 @@ Most of the seeds above from before 7f750409 were replayed on that commit: all b
 | seed | commit | cause |
 |---|---|---|
 | `--revocations` 25 | 28be1c66 | In a chain of five depots, the request of `accept-loss` reached the last one through a yard of trains before it came down the chain. That depot's answer then went back through trains, whose word a depot does not take, and each later round ran the same race. A train that a neighbour has asked now gives the depots 2 s of lead. `PossibleHoldersTest.aDepotIsHeardThoughNeighbouringTrains…` failed before. We weighed a second gathering for each depot that a train had asked first, which needs no timing, but also needs a new field in both messages. With the lead, depots that are over 2 s slower than the yard still lose a round. |
+| 917525522367 | f1ddb28c, aee9440a | A depot said `current` without overdue writes. A second machine of their holder's name had ended the target, so only the link's deadlines still held them, and those stopped counting when the holder became a straggler. What is overdue at that moment is now awaited. Our first fix also counted the handshake of a depot that was a straggler already, and let a flapping depot hold everybody up. `StragglersTest.aStragglersOverdueWritesAreAwaited…` fails in the same way without the fix. |
 | 453897116768 | 88d1fb71 | Five wiped depots each waited 20 s before they [believed a train](believing-trains.md). |
 | 810040364924, `--revocations` 261 | d8a37b6d | Replicas differed because each `accept-loss` copied the same parked writes again ([N4](bugs/N4-reissued-writes-are-copied-again.md)). The cloned depot in the first was a wrong lead. |
 | 839532930109, `--damage` 440040241302 | d8a37b6d | A roll call beside two copies of a depot never ended ([N81](bugs/N81-roll-call-beside-two-copies-of-a-depot-never-ends.md)). |

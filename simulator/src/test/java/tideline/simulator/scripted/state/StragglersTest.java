@@ -97,7 +97,10 @@ class StragglersTest extends LargeFleetScript {
 
         fleet.runFor(ofSeconds(10));
         namesakeLinks.run();
-        fleet.runFor(ofSeconds(40));
+        fleet.runFor(ofSeconds(30));
+        namesake.kill();
+        namesake.start();
+        fleet.runFor(ofSeconds(2));
         namesake.kill();
         fleet.runUntil(() -> !waiting.status().stragglers().isEmpty());
 
