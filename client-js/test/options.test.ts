@@ -29,7 +29,7 @@ const api = JSON.parse(
 
 /** What the client has no need to send, and why. */
 const NOT_NEEDED: Record<string, RegExp> = {
-  "a single write goes as a batch of one": /^(put|patch|delete)Record\b/,
+  "a single write goes as a batch of one": /^(put|patch|update|delete)Record\b/,
   "these are for people and monitors": /^get(Metrics|Health|OpenApi|Page)$/,
   "only `tideline import` sends salvaged writes": /^writeBatch (salvaged|written_by)$/,
   "a feed resumes by `from`, which a WebSocket can send too": /^followChanges Last-Event-ID$/,
