@@ -77,7 +77,7 @@ Keepers reclaim a file at different times, so their digests can differ for days.
 - Of the first 700 random seeds, six failed because the check expected reclaiming while a thief was not retired, or writes were parked for good. The rule says to wait in both cases, so the check changed. One more found a stall in records, which was fixed there.
 - Of four planted bugs, random seeds catch three, at seeds 1, 3 and 96. The fourth, which skips the search of the log, survived 100 s of seeds on the first version, and is caught by two scripts.
 - **A search that never ended.** After a train's read had failed, the train still meant to cache the file, and searched again at once, for ever. The first version did that too, and no test counted messages after a failure. `FileWorkTest` now does.
-- A train kept a damaged upload for ever, and so never passed `--until-synced`, if the depots reclaimed the file before the train had repaired its copy. One random seed of the first 310 showed it. A train now reclaims such a copy too.
+- A train kept a damaged upload for ever, and so never passed `--until-synced`, if the depots reclaimed the file before the train had repaired its copy. One random seed of the first 310 showed it. A train now reclaims such a copy too. That first fix was wrong for a scoped train, which cannot see every reference, and whose sound chunks a depot may need (seed 433376545742 of `--scopes --files`). So it also waits until every depot lacks the file.
 - The Java client reported a broken pipe for an upload that a mixed fleet had refused. The refusal takes three seconds, which was also how long the library waited before it sent the bytes.
 
 ## Figures

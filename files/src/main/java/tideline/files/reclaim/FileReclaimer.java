@@ -14,6 +14,9 @@ import tideline.files.content.CopyKind;
 import tideline.files.content.CopyName;
 import tideline.files.content.FileId;
 import tideline.files.host.FileEnvironment;
+import tideline.files.link.FileAddress;
+import tideline.files.link.FileQuestion;
+import tideline.files.link.FileReply;
 import tideline.files.link.FileRouter;
 import tideline.files.reclaim.FileMarks.Mark;
 import tideline.files.search.LogSearch;
@@ -30,7 +33,7 @@ import tideline.files.search.Mention;
  *   <li>It deletes the files that no write has named meanwhile.
  * </ol>
  *
- * <p>A train leaves out the two middle steps, since it deletes only cached files, and damaged ones that it could not send. So it need not hold every record.
+ * <p>A train leaves out the two middle steps, since it deletes only cached files, and damaged ones that no depot has. So it need not hold every record.
  */
 public final class FileReclaimer {
     private static final int SCANS_IN_A_PERIOD = 8;
@@ -230,7 +233,30 @@ public final class FileReclaimer {
     }
 
     private void delete(LocalCopy copy, Runnable done) {
-        if (!copy.isBeingUploaded()) {
+        if (!env.isDepot() && copy.kind() == CopyKind.DAMAGED) {
+            deleteIfAbsentFrom(env.replica().depots(), copy, done);
+        } else {
+            deleteNow(copy, done);
+        }
+    }
+
+    /** A train cannot see every reference, and a depot's copy may need the sound chunks of this one. */
+    private void deleteIfAbsentFrom(List<String> depots, LocalCopy copy, Runnable done) {
+        if (depots.isEmpty()) {
+            deleteNow(copy, done);
+            return;
+        }
+        router.ask(FileAddress.of(depots.getFirst()), new FileQuestion.Locate(copy.id()), reply -> {
+            if (reply.outcome() == FileReply.Outcome.ABSENT) {
+                deleteIfAbsentFrom(depots.subList(1, depots.size()), copy, done);
+            } else {
+                done.run();
+            }
+        });
+    }
+
+    private void deleteNow(LocalCopy copy, Runnable done) {
+        if (!copy.isBeingUploaded() && isCondemned(copy.name())) {
             marks.change(copy.id().shortHash(), Mark.CONDEMNED, env.isDepot() ? Mark.RECLAIMED : Mark.NONE);
             catalog.delete(copy);
         }

@@ -125,6 +125,23 @@ class FileReclaimingTest extends FileScript {
     }
 
     @RepeatedTest(SEEDS)
+    void aScopedTrainKeepsADamagedUploadThatARecordOutsideItsScopeMayNeed() {
+        List<Machine> depots = addDepots(2);
+        Machine scoped = fleet.addScopedTrain("train-1", Scope.parse(List.of("notes/a")), "depot-1");
+        begin();
+        depots.getLast().leaveRoomFor(500_000);
+        FileId file = upload(scoped, "a", randomBytes(900_000));
+        fleet.runFor(ofSeconds(5));
+        attach(scoped, "b", file);
+        delete(scoped, "a");
+        depots.getFirst().rot(new CopyName(file, CopyKind.KEPT), 10);
+        scoped.rot(new CopyName(file, CopyKind.UNSENT), 10);
+        read(scoped, file, null);
+        fleet.runFor(ofMinutes(1));
+        assertEquals(List.of(file), filesAt(scoped));
+    }
+
+    @RepeatedTest(SEEDS)
     void anAbsentTrainHoldsReclaimingBackUntilItIsRetired() {
         beginWithAFile();
         fleet.scrap(other);
