@@ -115,7 +115,8 @@ class ScopedUploadTest extends Script {
     void unsentWritesOutsideTheScopeSurviveTheLossOfLogAndStoreAndAreNoFork() {
         addDepots(2);
         Machine train = fleet.addScopedTrain("train", SCOPE, "depot-1");
-        save(fleet.at("depot-2"), 30);
+        fleet.converge();
+save(fleet.at("depot-2"), 30);
         fleet.converge();
         Runnable exit = fleet.network().isolate(train);
         save(train, Op.PUT, Merge.KEEP, "outside", Field.of("n", "1"));
@@ -161,7 +162,8 @@ class ScopedUploadTest extends Script {
         fleet.runUntil(() -> depots.getFirst().status().log().writes() == 0);
 
         exit.run();
-        runUntilCaughtUp(train);
+runUntilCaughtUp(train);
+fleet.runFor(ofSeconds(2));
 
         assertEquals(0, snapshotsInstalled());
         finish();
