@@ -22,6 +22,7 @@ During the work on release 0.5.0, a running sweep of 23 commits failed 7 of 9,00
 | 7becd0a9 | `--seed 737134026480` | The fleet misses the minute under load, and converges afterwards. It was not traced. |
 | 7becd0a9 | `--seed 361562434389` | The only depot that was ever level is cloned. Each copy then learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. That needs `accept-loss`, which no operator ran in this seed. It has no scripted test. |
 | 7becd0a9 | `--damage --seed 120326816771` | A depot installs a snapshot, and six trains of a yard then take theirs one after another, 7 s apart. Each stays the others' fetcher for the 6 s in which it puts its snapshot off, probably while it looks for a delta at other depots. The clone plays no part. Two scripts did not reproduce that wait, so a change to `FetcherFitness` that makes such a train give way was not kept. |
+| 560e7e90, 4e555bda | `--scopes --revocations --seed 291064069285`, `--scopes --seed 103479465996` | A scoped train is [called stranded though its parcels would do](scoped-uploads.md#open-a-train-is-called-stranded-though-its-parcels-would-do). |
 | 501eec97 | `--seed 954645070126` | Three trains' roll calls wait for a dead copy of a depot, whose entry only trains have. Depots do not believe trains about depots, so the living copy never outbids it. No fix was tried, and it has no scripted test. |
 
 Most of the seeds above from before 7f750409 were replayed on that commit: all but 730000001488, 296627714291 and the one that was not recorded. They pass there, which proves nothing, since they unfold differently.

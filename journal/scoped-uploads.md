@@ -15,7 +15,7 @@ The train uploads by the ordinary stream. The writes that its slices cover count
 | Where is that map kept? | In each segment's head, cumulatively. A start reads only the heads and the open segment. Full replicas' heads do not change. | The position of the last slice takes eight bytes, but the map at that position has the train's own unsent writes, so no depot could ever cover it. |
 | How is a cover kept from counting? | The train announces the empty map, so a forgotten caller is safe. Whatever confirms, truncates or reclaims takes `Copies`, which are empty for a scoped peer. | The empty map alone is not enough. A request and the handshake's common heads both carry the cover. |
 | Does salvage give slices back? | No. Depots have those writes, and the scope may have changed since. | Taking them back saves a little traffic, and would put lost writes back into a cover. |
-| How often do parcels go? | Once a second, after the backlog. In `ScopedUploadTest`, a minute of 20 commits a second takes at most 65 offers. | Full trains send one for each round trip. We left that alone, since they need parcels only during a transfer. |
+| How often do parcels go? | Once a second, after the backlog. In `ScopedUploadTest`, a minute of 20 commits a second takes at most 65 offers, against 1,145 without the pace. | Full trains send one for each round trip. We left that alone, since they need parcels only during a transfer. |
 | Who says `stranded`? | The depot, when for 20 s it would have taken a snapshot from a full train. | The first design let the train judge from its depot's heartbeats. A train cannot tell two depots that are parted from two others from a fleet that has lost writes, and it would have told operators to wipe a sound train. The depot already knows whether every other depot is in reach and has delivered. |
 
 In a healthy fleet with TLS and 80 commits a second, a link carries no parcel and at most two signed maps a second.
@@ -59,7 +59,24 @@ The planted faults in `lab/planted/scope-*` were each caught, counting from seed
 
 An eighth, in which the train starts a snapshot for its depot, was not caught in 400 s. By our reading it does no harm, since the pool never gives a snapshot of ranges to a peer that wants more.
 
-CI runs 88 fixed seeds with scopes. Fresh ones join it once 10,000 in a row have passed.
+### Fresh seeds
+
+These ran on several commits, after the audits had been corrected.
+
+| options beside `--scopes` | seeds | failed | causes |
+|---|---|---|---|
+| none | 2,700 | 2 | a folder emptied too soon (fixed), and the open case below |
+| `--damage` | 4,000 | 2 | a freed blind parcel, and a folder emptied too soon (both fixed) |
+| `--revocations` | 1,500 | 1 | the open case below |
+| `--store` | 150 | 0 | |
+
+So CI runs only 88 fixed seeds with scopes. Fresh ones join it once 10,000 in a row have passed.
+
+### Open: a train is called stranded though its parcels would do
+
+After depots had lost their disks, a train had a parcel of every write that they lacked, and by the ledger those could all have been admitted. Its depot had parked the same writes, answered that it kept them, admitted none, and called the train stranded. No write was lost, but the fleet needed an operator where a full train's stream would have sufficed.
+
+We think that the depot had those writes from another carrier, whose parcel needs all that was in that carrier's log, some of which was gone. [A patch](attempts/stranded-train-resends-its-parcels.patch) has a depot take a stranded train's parcels once more. It cures `--scopes --revocations --seed 291064069285` on 560e7e90. It does not cure `--scopes --seed 103479465996` on 4e555bda, which also has two copies of that train, and we did not find why. It has no scripted test, so it has not been applied.
 
 ## What is left
 

@@ -116,7 +116,7 @@ class ScopedUploadTest extends Script {
         addDepots(2);
         Machine train = fleet.addScopedTrain("train", SCOPE, "depot-1");
         fleet.converge();
-save(fleet.at("depot-2"), 30);
+        save(fleet.at("depot-2"), 30);
         fleet.converge();
         Runnable exit = fleet.network().isolate(train);
         save(train, Op.PUT, Merge.KEEP, "outside", Field.of("n", "1"));
@@ -162,8 +162,8 @@ save(fleet.at("depot-2"), 30);
         fleet.runUntil(() -> depots.getFirst().status().log().writes() == 0);
 
         exit.run();
-runUntilCaughtUp(train);
-fleet.runFor(ofSeconds(2));
+        runUntilCaughtUp(train);
+        fleet.runFor(ofSeconds(2));
 
         assertEquals(0, snapshotsInstalled());
         finish();
