@@ -67,7 +67,7 @@ These ran on several commits, after the audits had been corrected.
 |---|---|---|---|
 | none | 2,700 | 2 | a folder emptied too soon (fixed), and the open case below |
 | `--damage` | 4,000 | 2 | a freed blind parcel, and a folder emptied too soon (both fixed) |
-| `--revocations` | 1,500 | 1 | the open case below |
+| `--revocations` | 2,500 | 1 | the open case below |
 | `--store` | 150 | 0 | |
 
 So CI runs only 88 fixed seeds with scopes. Fresh ones join it once 10,000 in a row have passed.
@@ -76,7 +76,7 @@ So CI runs only 88 fixed seeds with scopes. Fresh ones join it once 10,000 in a 
 
 After depots had lost their disks, a train had a parcel of every write that they lacked, and by the ledger those could all have been admitted. Its depot had parked the same writes, answered that it kept them, admitted none, and called the train stranded. No write was lost, but the fleet needed an operator where a full train's stream would have sufficed.
 
-We think that the depot had those writes from another carrier, whose parcel needs all that was in that carrier's log, some of which was gone. [A patch](attempts/stranded-train-resends-its-parcels.patch) has a depot take a stranded train's parcels once more. It cures `--scopes --revocations --seed 291064069285` on 560e7e90. It does not cure `--scopes --seed 103479465996` on 4e555bda, which also has two copies of that train, and we did not find why. It has no scripted test, so it has not been applied.
+We think that the depot had those writes from another carrier, whose parcel needs all that was in that carrier's log, some of which was gone. [A patch](attempts/stranded-train-resends-its-parcels.patch) has a depot take a stranded train's parcels once more. It cures `--scopes --revocations --seed 291064069285` on 560e7e90. It does not cure `--scopes --seed 103479465996` on 4e555bda, which also has two copies of that train, and we did not find why. It has no scripted test, so it has not been applied. `--scopes --store --seed 190941850998` on 6125b97f looks the same, and was not traced.
 
 ## What is left
 
