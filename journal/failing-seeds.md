@@ -10,6 +10,8 @@ During the work on release 0.5.0, a running sweep of 23 commits failed 7 of 9,00
 
 | commit | options | what happens |
 |---|---|---|
+| 6125b97f | `--seed 691387439685` | A train that lacks 499 writes is `current` only 65 s after healing, on a link of 100 ms whose depot reads 100 bytes at a time. It looks like 296627714291 below. It was not traced further. |
+| 6125b97f | `--scopes --store --seed 190941850998` | All three depots lose their disks, and a scoped train says `stranded` although its parcels would do. It looks like [the open case of scoped uploads](scoped-uploads.md), and was not traced. |
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
 | 7f750409 | `--revocations --seed 939028398287` | The same. The hub of five depots keeps 3,000 bytes of log and sends 50 kB/s. It gives each of three fellows two or more snapshots in a row, and each install makes that fellow's trains need another. |
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
@@ -94,6 +96,7 @@ N84 to N87 and N95 came from running the scripted tests of the unreleased work, 
 | seed | commit | what was wrong | test |
 |---|---|---|---|
 | `--damage` 531917469380, `--revocations` 446809772987 | aee9440a | `accept-loss` on a train freed writes that the depots had parked too. A depot then needs `--trust`, as its status says. The operator knew that step, but was never asked while replicas differed, and took it only for writes that were still lost. It now finishes such a command at once, and gains no time by it. We first took both seeds for lost signatures (N341). | `OperatorTest` |
+| `--scopes` 995494354706 | 718a41ef | The audit called a scoped train's write lost without a fault. The story shows that all three depots and then the train were wiped. We take it for [the audit's mistake](scoped-uploads.md) of counting that train's settled parcel as a copy, but did not replay it with only that change. | none |
 | `--damage` 730000000414 | d8a37b6d | Writes that a late `accept-loss` freed had no time to spread. They now have a minute, and all other writes keep their deadline. | `ConvergenceTest` |
 | `--revocations` 720000000273 | d8a37b6d | A revert destroyed the only copy of a parked write. Replicas then seemed to differ while all said `current`. | `RevertTest` |
 | `--damage` 730000000771 | d8a37b6d | The ledger took two clones' equal copies for a fork. | `LedgerTest` |
