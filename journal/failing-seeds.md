@@ -6,6 +6,8 @@ On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter a
 
 During the work on release 0.5.0, a running sweep of 23 commits failed 7 of 9,000 seeds. One was N94. The other six had three causes, all new with [far links](far-links.md) or with trains that move back to their first depot, and all since fixed. Then 3,000 seeds passed on aa419aa1, and 3,000 more on faa4f3f0. Each of those batches had 1,500 plain seeds, 600 with `--revocations` and 900 with `--damage`.
 
+While scopes, files and counters were added, the running sweep failed 3 of 12,300 seeds, and a run of CI failed one more. Three of the four were older than that work, and are fixed. Then 3,000 seeds passed on 2f94b811. None of those has scoped trains, files or counters. [Fleets with scoped trains](scoped-uploads.md) have sweeps of their own, and are not yet among CI's fresh seeds.
+
 ## Open
 
 | commit | options | what happens |

@@ -1,6 +1,6 @@
 # Where the suite's time goes
 
-**The problem.** `.ci/run` took 540 and 545 s on 32 cores, and must stay under ten minutes. The first of those runs used 27.5 minutes of CPU, so on average three cores were busy.
+**The problem.** `.ci/run` took 540 and 545 s on 32 cores, when its budget was ten minutes. The first of those runs used 27.5 minutes of CPU, so on average three cores were busy.
 
 Maven's share was 458 s. Its modules wait for each other's tests, and each ran two test classes at a time, however many cores there were. The TypeScript client and the short independent check took the other 80 s.
 
@@ -21,3 +21,9 @@ So `bin/test` now uses four forks on 16 cores or more, which by that replay save
 | six forks | They would save about 25 s more, for half as many replicas and browsers again in memory. |
 | `RigIT` and `DemoIT`, 74 s, one after the other | They strike by the wall clock, and so are given the cores to themselves. |
 | the TypeScript client's tests beside the independent check | It would save under 30 s, and `bin/test` would no longer be the one command that runs every test. |
+
+## The simulator's tests in one process
+
+The suite later grew to 45 minutes, of which the simulator's module took 26. Its scripts ran on four processes without the optimising compiler, and one class kept a process busy for 16 minutes. Each test has a world of its own, so they now run side by side in one process, with that compiler. The 3,123 scripted tests then took under six minutes and 2,700 CPU-seconds, on a machine with a load of over 100.
+
+The goal of 20 minutes for the whole of `.ci/run` is not yet met. The tests with real processes still run one module after another, since some strike by the wall clock.
