@@ -66,3 +66,33 @@ Every train holds 20 lines of the 400, and has one of four links, from 300 down 
 **The first run broke promise 4, and its storm was slower than that of full trains.** It is [a run](fleet/storm-scoped-2f26a27a.html) of `2f26a27a`. The median was 134 s and the p99 186 s, against a floor of 27 s at p99, while the machines were half idle. The mean train spent 75 s of 116 in its depot's queue, which ran filtered backlogs one at a time, on under one core. So no two shared a decoding. [That was mended](scopes.md) while the run went on.
 
 Nothing collapsed. The calm cost a depot 0.70 core and a train 0.073, no read showed a hole or a false `current`, and no write was refused. Eighty replicas missed the minute, and 42 of those were never seen to settle, so the report also marks a check of promise 1 as failed. Three of the 42 are depots, whose records we gathered before their machines had finished. One of those had long been a straggler. We did not trace the other 39.
+
+**The second run kept every promise, with a median of 34 s and a p99 of 83 s.** It is [a run](fleet/storm-scoped-2f94b811.html) of `2f94b811`, on as many machines, some of which lacked AVX-512. No train waited in a queue, and all replicas were identical 2.5 s after the last write.
+
+| Mbit/s down and up | trains | median | p99 | floor, p99 | target |
+|---|---|---|---|---|---|
+| 300 and 100 | 63 | 33 | 78 | 0.4 | 3 |
+| 100 and 20 | 188 | 35 | 91 | 1.2 | 4 |
+| 20 and 5 | 257 | 34 | 84 | 5.7 | 7 |
+| 5 and 1.5 | 132 | 35 | 80 | 23 | 20 |
+
+The other 60 trains had scopes with over 6% of the writes, and a median of 24 to 37 s by class.
+
+**The time does not depend on the link at all, so the limit is the depot's filtering.** A depot of the storm used 270 CPU-seconds in 120 s, of which 139 were in its bulk lane and 32 in the collector. It had a heap of 768 MB and was told that it had four processors, where the railway's have 16. The trains' machines were half idle, and a return cost its train 8 CPU-seconds.
+The six slowest trains all ended at depot-7, two of them after their own depot was killed. So the next step is the index of key ranges that [the page on scopes](scopes.md) leaves out, with which a depot would decode only a scope's part of its log.
+
+On the slowest links the floor alone is above the target of 20 s. That floor counts all the bytes that a train received, which include the rig's own probes and the live writes of its long wait. When calm, a depot took 0.74 core and a train 0.08.
+
+## One full train
+
+These runs of `bench catch-up --no-digest` alternated on a quiet machine, and each passed its check of the data.
+
+| | `aee9440a` | `1433c002` |
+|---|---|---|
+| seconds to current | 7.27, 7.29, 7.05 | 4.63, 4.54, 4.39 |
+| the train's CPU-seconds | 28.0, 28.1, 26.6 | 17.3, 16.4, 15.8 |
+| the depot's CPU-seconds | 11.3, 12.3, 11.2 | 8.7, 8.6, 8.3 |
+| the train's clients' write p99, ms | 42, 42, 48 | 50, 50, 51 |
+| their read p99, ms | 12, 15, 15 | 20, 22, 18 |
+
+The return takes 0.62 of the time and 0.59 of the CPU, without the flush that now follows it. **The clients' latencies are worse,** by a fifth for writes and a third for reads. The depot's batch p99 also rose, from 37 to 58 ms to 57 to 67. The later commit has files and counters too, unused, and we did not time those by themselves.
