@@ -177,6 +177,8 @@ test("edits made in a tunnel give a choice where they differ, and it is resolved
   assert.deepEqual(choices(again!), new Map([["severity", [4, 5]]]));
 
   assert.ok((await defects.resolve(again!, "severity", 5, { waitFor: "peer", timeout: "60s" })).onPeer);
+  // A new train can have the write while it is still restoring, and then refuses the read.
+  await train.client.collection("defects").query({ selector: {} }, { waitFor: "current", timeout: "60s" });
   const settled = (await train.client
     .collection<Defect>("defects")
     .get("D1", { waitFor: (await defects.get("D1"))!.tag }))!;
