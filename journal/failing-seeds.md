@@ -12,6 +12,7 @@ While scopes, files and counters were added, the running sweep failed 3 of 12,30
 
 | commit | options | what happens |
 |---|---|---|
+| 2f94b811 | `--counters --seed 629633337502` | After a machine is reverted, its counter shows one sum that is not exact, and no conflict. It was one of 200 seeds, and was not traced, so the fault may be the product's or the audit's. |
 | 6125b97f | `--seed 691387439685` | A train that lacks 499 writes is `current` only 65 s after healing, on a link of 100 ms whose depot reads 100 bytes at a time. It looks like 296627714291 below. It was not traced further. |
 | 6125b97f | `--scopes --store --seed 190941850998` | All three depots lose their disks, and a scoped train says `stranded` although its parcels would do. It looks like [the open case of scoped uploads](scoped-uploads.md), and was not traced. |
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
