@@ -51,3 +51,16 @@ No second judge has read these. They are in e92843dd and aba2c91b, and a run wit
 |---|---|
 | `strict-history/run` | It excuses the documented 421 and 503 of a scoped train, and lets that train's feed skip writes outside its scope. A write outside the scope may remove only its own clock's values, or older ones if it is `latest`. |
 | `strict-history/applications` | It now takes power cuts and full disks, and excuses a 507 only while the disk was full. |
+
+## A second judge of the outside checks
+
+Another model read the excuses that `audit/strict-history` gained, and the simulator's audits since 7f750409. It ran nothing, and did not reach the rules for counters, files and blind writes in full, nor `backlogs`.
+
+| change | verdict |
+|---|---|
+| 421 outside a scope, 503 while `restoring`, and 507 on a full disk | They match the manual. |
+| A TypeScript test waits until its new train is `current` (c23baa0b). | Its assertions are unchanged, and it avoids a documented 503. |
+| `may_await_ranges` | **Wider than the manual, and not yet narrowed.** It excuses a 503 until the fleet's next rest, even once the train holds its ranges. |
+| `may_be_fetching` | **Wider than the manual, and not yet narrowed.** After one change of scope, any write within it may answer `outside` for the rest of the run. |
+| `Model.damaged` | It counts a disk whose scope has changed as damaged for good. What that excuses was not traced. |
+| `StateAudit` excuses stragglers' writes. | It did not ask whether the fleet was large, as the manual does. It now does. |

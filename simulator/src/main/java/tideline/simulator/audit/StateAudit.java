@@ -126,7 +126,7 @@ public final class StateAudit {
     }
 
     /**
-     * A depot may stop waiting only for a peer that has lately been late, and only while it hears a majority on time.
+     * A depot of a large fleet may stop waiting for a peer that has lately been late, while it hears a majority on time.
      *
      * @param depots how many its roster has, with itself
      */
@@ -147,6 +147,10 @@ public final class StateAudit {
                     name);
         }
         if (!stragglingSinceMillis.keySet().containsAll(stragglers)) {
+            Violation.unless(
+                    depots.getAsInt() >= settings.tuning().largeFleetDepots(),
+                    "it has the stragglers %s in a small fleet",
+                    stragglers);
             Set<String> punctual = new TreeSet<>();
             for (PeerClaims link : links) {
                 if (link.isToDepot() && link.hasHadHeartbeatAfter(nowMillis - PUNCTUAL_MILLIS)) {
