@@ -13,12 +13,13 @@ import tideline.lab.bench.mirror.PostgresBench;
 import tideline.lab.bench.mirror.SyncBench;
 import tideline.lab.bench.neighbour.TunnelBench;
 import tideline.lab.bench.neighbour.YardBench;
+import tideline.lab.bench.peers.PostgresReplicaBench;
+import tideline.lab.bench.peers.TarantoolBench;
 import tideline.lab.bench.query.QueriesBench;
 import tideline.lab.bench.reclaim.QueueBench;
 import tideline.lab.bench.reclaim.ReclaimBench;
 import tideline.lab.bench.storm.EveningBench;
 import tideline.lab.bench.storm.StormBench;
-import tideline.lab.bench.tarantool.TarantoolBench;
 import tideline.lab.bench.writes.LocalWritesBench;
 import tideline.lab.bench.writes.SteadyBench;
 import tideline.lab.prepare.HistoryCommand;
@@ -50,6 +51,7 @@ import tideline.lab.prepare.HistoryCommand;
             QueriesBench.class,
             ReclaimBench.class,
             QueueBench.class,
-            TarantoolBench.class
+            TarantoolBench.class,
+            PostgresReplicaBench.class
         })
 public final class BenchCommand {}

@@ -31,14 +31,23 @@ public final class PostgresProcess implements AutoCloseable {
 
     private final Path folder = Files.createTempDirectory("tideline-postgres-");
     private final int port = Ports.freeBlock(1);
-
+    private final List<String> launcher;
     private final List<String> settings;
     private final Thread onExit = new Thread(this::kill);
     private volatile @Nullable Process process;
 
     /** Returns once it answers. Each setting is such as {@code shared_buffers=1GB}. */
     public PostgresProcess(String... settings) throws IOException, InterruptedException {
+        this(List.of(), null, settings);
+    }
 
+    /**
+     * @param launcher goes before each command
+     * @param primary of which this one is a standby, not yet linked
+     */
+    public PostgresProcess(List<String> launcher, @Nullable PostgresProcess primary, String... settings)
+            throws IOException, InterruptedException {
+        this.launcher = launcher;
         this.settings = Stream.concat(
                         Stream.of(
                                 "port=" + port,
@@ -54,13 +63,23 @@ public final class PostgresProcess implements AutoCloseable {
                     folder,
                     folder.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("postgres"));
         }
-        Process making = launch(
-                "initdb",
-                List.of("--username=postgres", "--auth=trust", "--encoding=UTF8", "--no-locale", "--no-sync"));
+        Process making = primary == null
+                ? launch(
+                        "initdb",
+                        List.of("--username=postgres", "--auth=trust", "--encoding=UTF8", "--no-locale", "--no-sync"))
+                : launch(
+                        "pg_basebackup",
+                        List.of(
+                                "--username=postgres",
+                                "--host=127.0.0.1",
+                                "--port=" + primary.port,
+                                "--checkpoint=fast"));
         if (making.waitFor() != 0) {
             throw failure();
         }
-
+        if (primary != null) {
+            Files.setOwner(Files.createFile(folder.resolve("data/standby.signal")), Files.getOwner(folder));
+        }
         start();
     }
 
@@ -73,6 +92,10 @@ public final class PostgresProcess implements AutoCloseable {
                         .max(Comparator.naturalOrder());
     }
 
+    public int port() {
+        return port;
+    }
+
     public ProcessHandle handle() {
         return requireNonNull(process).toHandle();
     }
@@ -83,7 +106,7 @@ public final class PostgresProcess implements AutoCloseable {
 
     /** It finds the mirror's tables without their schema. */
     public Connection connect() throws SQLException {
-        return DriverManager.getConnection(url() + "&currentSchema=tideline");
+        return DriverManager.getConnection(url() + "&currentSchema=tideline,public");
     }
 
     /** Runs a statement, and returns the first column of its rows, if it has any. */
@@ -133,7 +156,7 @@ public final class PostgresProcess implements AutoCloseable {
     }
 
     private Process launch(String program, List<String> arguments) throws IOException {
-        List<String> command = new ArrayList<>();
+        List<String> command = new ArrayList<>(launcher);
         command.addAll(
                 IS_ROOT ? List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups") : List.of());
         Path bin = programs().orElseThrow(() -> new IOException("this needs Debian's package postgresql"));

@@ -1,4 +1,4 @@
-package tideline.lab.bench.tarantool;
+package tideline.lab.bench.peers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import tideline.lab.fleet.ProcessMeter;
 
 /** A Tarantool process that runs {@code node.lua}. */
 final class TarantoolNode implements AutoCloseable {
@@ -39,11 +38,6 @@ final class TarantoolNode implements AutoCloseable {
         process.getOutputStream().write((command + "\n").getBytes(UTF_8));
         process.getOutputStream().flush();
         return answer();
-    }
-
-    /** To sockets and files. A source that only serves a replica writes to no file. */
-    long bytesWritten() throws IOException {
-        return ProcessMeter.ioCounter(handle(), "wchar");
     }
 
     ProcessHandle handle() {

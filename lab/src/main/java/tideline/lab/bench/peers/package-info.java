@@ -1,0 +1,2 @@
+/** The backlog of a catch-up on other databases, for comparison. */
+package tideline.lab.bench.peers;

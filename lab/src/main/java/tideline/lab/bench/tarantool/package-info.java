@@ -1,2 +1,0 @@
-/** The same catch-up on Tarantool, for comparison. */
-package tideline.lab.bench.tarantool;
