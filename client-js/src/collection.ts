@@ -31,6 +31,9 @@ type IndexRequest = {
   signal?: AbortSignal;
 };
 
+/** With `tags`, the record lists every write that has a value in it, for a later write's `replaces`. */
+type GetOptions = ReadOptions & { tags?: boolean };
+
 const PAGE_RECORDS = 1000;
 
 /** A live query says something every ten seconds, even while it runs. */
@@ -57,7 +60,7 @@ export class Collection<T extends object = Body> {
   }
 
   /** Undefined if this replica has no such record. One that is still restoring cannot know, and refuses with 503. */
-  async get(id: string, options: ReadOptions = {}): Promise<(Stored<T> & { etag: string }) | undefined> {
+  async get(id: string, options: GetOptions = {}): Promise<(Stored<T> & { etag: string }) | undefined> {
     return (await this.#read(id, options))?.record;
   }
 
@@ -66,10 +69,13 @@ export class Collection<T extends object = Body> {
   }
 
   /** The record, and the text that it was parsed from. */
-  async #read(id: string, options: ReadOptions) {
+  async #read(id: string, options: GetOptions) {
     if (["", ".", ".."].includes(id)) throw new RangeError(`fetch cannot put the id "${id}" in a path; scan for it`);
     const { signal } = options;
-    const params = { path: { collection: this.name, id }, query: waiting(options) };
+    const params = {
+      path: { collection: this.name, id },
+      query: { ...waiting(options, "tags"), tags: options.tags || undefined },
+    };
     try {
       const { data, response } = await answerTo(
         this.#http.GET("/v1/records/{collection}/{id}", { params, signal, parseAs: "text" }),
@@ -263,7 +269,7 @@ export class Collection<T extends object = Body> {
     options: WriteOptions,
     nulls?: string[],
   ): Promise<Saved> {
-    const { resolves, ifMatch, ifNoneMatch, ...others } = options;
+    const { resolves, replaces, ifMatch, ifNoneMatch, ...others } = options;
     const line = {
       op,
       collection: this.name,
@@ -271,6 +277,7 @@ export class Collection<T extends object = Body> {
       body,
       nulls,
       resolves,
+      replaces,
       ...("ifMatch" in options && { if_match: ifMatch }),
       if_none_match: ifNoneMatch,
     };

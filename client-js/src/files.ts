@@ -62,6 +62,7 @@ export class FileField {
       "idempotencyKey",
       "keyCreated",
       "resolves",
+      "replaces",
       "ifMatch",
       "ifNoneMatch",
       "type",
@@ -73,7 +74,9 @@ export class FileField {
     if (!(content instanceof Blob || content instanceof ArrayBuffer || ArrayBuffer.isView(content)))
       throw new TypeError("Nothing was sent, because a file must be a Blob or bytes.");
     const blob = content instanceof Blob ? content : new Blob([content]);
-    const query = { merge, resolves, ...waitingToWrite(options) };
+    // An empty list would be left out of the query, and the write would then replace what is shown.
+    const replaces = options.replaces && [options.replaces.join(",")];
+    const query = { merge, resolves, replaces, ...waitingToWrite(options) };
     const { data, response } = await sendOnce(this.#http, options, (key) =>
       this.#http.PUT(PATH, {
         params: { path: this.#path, query, header: { ...key, "If-Match": ifMatch, "If-None-Match": ifNoneMatch } },

@@ -18,17 +18,19 @@ export interface SyncOptions extends Omit<RangeOptions, "allowPartial"> {
   checkpoint?: string | null;
   /** Whether to go on after the first checkpoint. */
   live?: boolean;
+  /** Whether each record lists every write that has a value in it, for a later write's `replaces`. */
+  tags?: boolean;
 }
 
 export type SyncLine =
   Schemas["SyncRecord"] | Schemas["SyncRemoved"] | Schemas["SyncReset"] | Omit<Schemas["SyncCheckpoint"], "keep">;
 
 export async function* sync(http: Http, options: SyncOptions): AsyncGenerator<SyncLine, void> {
-  requireKnown(options, ["scope", "checkpoint", "live", "within", "waitFor", "timeout", "signal"]);
-  const { scope, checkpoint, live, within, waitFor, timeout, signal } = options;
+  requireKnown(options, ["scope", "checkpoint", "live", "tags", "within", "waitFor", "timeout", "signal"]);
+  const { scope, checkpoint, live, tags, within, waitFor, timeout, signal } = options;
   const call = http.POST("/v1/sync", {
     params: { query: { within, wait_for: waitFor, timeout } },
-    body: { scope: [...scope], checkpoint, live, abbreviate: true },
+    body: { scope: [...scope], checkpoint, live, tags, abbreviate: true },
     parseAs: "stream",
     signal,
   });

@@ -26,9 +26,10 @@ export type Answer<Call extends "getDigest" | "getClocks" | "acceptLoss"> =
   operations[Call]["responses"][200]["content"]["application/json"];
 
 /** One write of a batch. Its body is any `object`, because an interface is not assignable to `Body`. */
-export interface BatchLine extends Omit<Schemas["BatchLine"], "body" | "resolves"> {
+export interface BatchLine extends Omit<Schemas["BatchLine"], "body" | "resolves" | "replaces"> {
   body?: object;
   resolves?: readonly Tag[];
+  replaces?: readonly Tag[];
 }
 
 /** Any field may be missing: an edit that was concurrent with a delete brings back only the fields that it set. */
@@ -99,6 +100,8 @@ export interface BatchOptions extends MergeOptions {
 export interface WriteOptions extends BatchOptions {
   /** Conflicting values that this write settles. */
   resolves?: Tag[];
+  /** Replace or remove only these writes' values, such as the `tags` of a record that was read, and leave others as conflicts. */
+  replaces?: Tag[];
   /** Save only if the record on this replica still has this `etag`; or, for `"*"`, if it exists. `undefined` is an error. */
   ifMatch?: string;
   /** Save only if this replica has no such record. */

@@ -76,17 +76,22 @@ function everyCall(replica: Tideline): Promise<unknown>[] {
   const query = { selector: {}, sort: [], fields: [], limit: 1, bookmark: "b", conflicts: "any" } as const;
   const notes = replica.collection("notes");
   return [
-    notes.get("1", read),
-    notes
-      .file("1", "photo")
-      .put(new Blob(), { ...keyed("file"), merge: "keep", resolves: ["a:1:1"], ifMatch: "e", ifNoneMatch: "*" }),
+    notes.get("1", { ...read, tags: true }),
+    notes.file("1", "photo").put(new Blob(), {
+      ...keyed("file"),
+      merge: "keep",
+      resolves: ["a:1:1"],
+      replaces: [],
+      ifMatch: "e",
+      ifNoneMatch: "*",
+    }),
     notes.file("1", "photo").get({ ...read, tag: "a:1:1", range: [1] }),
     notes.scan({ ...many, prefix: "a", after: "a" }).next(),
     notes.query(query, many),
     notes.count({}, match),
     notes.live(query, many).next(),
     notes.liveCount({}, match).next(),
-    notes.put("1", {}, { ...write, merge: "latest", resolves: [], ifMatch: "e", idempotencyKey: "k" }),
+    notes.put("1", {}, { ...write, merge: "latest", resolves: [], replaces: [], ifMatch: "e", idempotencyKey: "k" }),
     notes.delete("1", { idempotencyKey: "k2", keyCreated: new Date() }),
     replica.batch([{ op: "patch", collection: "notes", id: "1", nulls: [], merge: "keep", if_none_match: "*" }]),
     notes.putIndex("i", ["a"], write),
@@ -95,7 +100,15 @@ function everyCall(replica: Tideline): Promise<unknown>[] {
     replica.changes({ ...many, collection: "notes", from: "oldest" }).next(),
     replica.export({ ...many, scope: ["notes"] }).next(),
     replica
-      .sync({ scope: ["notes"], checkpoint: "c", live: true, within: "scope", waitFor: "current", timeout: "1s" })
+      .sync({
+        scope: ["notes"],
+        checkpoint: "c",
+        live: true,
+        tags: true,
+        within: "scope",
+        waitFor: "current",
+        timeout: "1s",
+      })
       .next(),
     replica.users.list(read),
     replica.users.get("ann", read),

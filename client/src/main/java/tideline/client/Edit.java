@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param resolves the conflicting values that this write settles
  * @param ifMatch the ETag that the record must have, or {@code *} for any
  * @param ifNoneMatch {@code *} if the record must not exist
+ * @param replaces see {@link #replacing}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Edit(
@@ -23,7 +24,8 @@ public record Edit(
         Merge merge,
         List<Tag> resolves,
         @JsonProperty("if_match") @Nullable String ifMatch,
-        @JsonProperty("if_none_match") @Nullable String ifNoneMatch) {
+        @JsonProperty("if_none_match") @Nullable String ifNoneMatch,
+        @Nullable List<Tag> replaces) {
     public enum Op {
         @JsonProperty("put")
         PUT,
@@ -49,9 +51,23 @@ public record Edit(
     public Edit {
         nulls = List.copyOf(nulls);
         resolves = List.copyOf(resolves);
+        replaces = replaces == null ? null : List.copyOf(replaces);
         if (ifMatch != null && ifNoneMatch != null) {
             throw new IllegalArgumentException("an edit takes one condition: that its record is unchanged, or absent");
         }
+    }
+
+    public Edit(
+            Op op,
+            String collection,
+            String id,
+            @Nullable Json body,
+            List<String> nulls,
+            Merge merge,
+            List<Tag> resolves,
+            @Nullable String ifMatch,
+            @Nullable String ifNoneMatch) {
+        this(op, collection, id, body, nulls, merge, resolves, ifMatch, ifNoneMatch, null);
     }
 
     public Edit(
@@ -87,15 +103,24 @@ public record Edit(
 
     /** These fields, which the patch gives as null, are set to null and not removed. */
     public Edit keepingNull(List<String> fields) {
-        return new Edit(op, collection, id, body, fields, merge, resolves, ifMatch, ifNoneMatch);
+        return new Edit(op, collection, id, body, fields, merge, resolves, ifMatch, ifNoneMatch, replaces);
     }
 
     public Edit merging(Merge merge) {
-        return new Edit(op, collection, id, body, nulls, merge, resolves, ifMatch, ifNoneMatch);
+        return new Edit(op, collection, id, body, nulls, merge, resolves, ifMatch, ifNoneMatch, replaces);
     }
 
     public Edit resolving(List<Tag> conflicts) {
-        return new Edit(op, collection, id, body, nulls, merge, conflicts, ifMatch, ifNoneMatch);
+        return new Edit(op, collection, id, body, nulls, merge, conflicts, ifMatch, ifNoneMatch, replaces);
+    }
+
+    /**
+     * Replaces or removes only these writes' values, and leaves any others as conflicts. Null restores the usual rule.
+     *
+     * @param seen such as the {@link Stored#tags} of {@link Records#getWithTags}
+     */
+    public Edit replacing(@Nullable List<Tag> seen) {
+        return new Edit(op, collection, id, body, nulls, merge, resolves, ifMatch, ifNoneMatch, seen);
     }
 
     /**
@@ -108,12 +133,12 @@ public record Edit(
             throw new IllegalArgumentException(
                     "there is no ETag to compare " + id + " with. Only a record that was read with get has one");
         }
-        return new Edit(op, collection, id, body, nulls, merge, resolves, etag, ifNoneMatch);
+        return new Edit(op, collection, id, body, nulls, merge, resolves, etag, ifNoneMatch, replaces);
     }
 
     /** Refused, with the rest of its batch, if that replica has the record. */
     public Edit ifAbsent() {
-        return new Edit(op, collection, id, body, nulls, merge, resolves, ifMatch, "*");
+        return new Edit(op, collection, id, body, nulls, merge, resolves, ifMatch, "*", replaces);
     }
 
     /**

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +123,10 @@ public final class FileField {
         Target asked = target.with("merge", upload.merge().name().toLowerCase(Locale.ROOT));
         for (Tag conflict : upload.resolves()) {
             asked = asked.with("resolves", conflict);
+        }
+        if (upload.replaces() != null) {
+            asked = asked.with(
+                    "replaces", upload.replaces().stream().map(Tag::toString).collect(Collectors.joining(",")));
         }
         Http.Answer answer = http.upload(asked, forWrite, upload, idempotencyKey);
         return new Uploaded(http.parse(answer, Referred.class).file(), http.saved(answer, forWrite));

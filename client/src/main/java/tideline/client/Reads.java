@@ -25,7 +25,8 @@ record Reads(Http http, Wait condition, boolean isWithinScope) {
             Map<String, List<Conflict>> conflicts,
             @Nullable Map<String, Stored.Winner> winners,
             @JsonProperty("written_at_millis") @Nullable Long writtenAtMillis,
-            @JsonProperty("written_by") @Nullable String writtenBy) {
+            @JsonProperty("written_by") @Nullable String writtenBy,
+            @Nullable List<Tag> tags) {
         Stored<Json> in(String asked, @Nullable String etag) {
             return new Stored<>(
                     asked,
@@ -37,7 +38,8 @@ record Reads(Http http, Wait condition, boolean isWithinScope) {
                     writtenAtMillis,
                     etag,
                     null,
-                    writtenBy);
+                    writtenBy,
+                    tags);
         }
 
         Stored<Json> located() {
@@ -87,8 +89,13 @@ record Reads(Http http, Wait condition, boolean isWithinScope) {
     private record Count(long count) {}
 
     Optional<Stored<Json>> get(String collection, String id) {
+        return get(collection, id, false);
+    }
+
+    Optional<Stored<Json>> get(String collection, String id, boolean listsTags) {
         return unlessMissing(() -> {
-            Http.Answer answer = http.get(Target.of("records", collection, id), condition);
+            Http.Answer answer =
+                    http.get(Target.of("records", collection, id).with("tags", listsTags ? true : null), condition);
             return http.parse(answer, Shown.class).in(collection, answer.etag());
         });
     }

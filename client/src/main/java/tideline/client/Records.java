@@ -51,6 +51,11 @@ public final class Records<T> {
         return reads.get(collection, id).map(this::typed);
     }
 
+    /** As {@link #get}, with the record's {@link Stored#tags}. */
+    public Optional<Stored<T>> getWithTags(String id) {
+        return reads.get(collection, id, true).map(this::typed);
+    }
+
     public FileField file(String id, String field) {
         Target target = Target.of("records", collection, id, "files", field);
         return new FileField(reads.http(), target, reads.condition(), Map.of(), replica.idempotencyKey());

@@ -37,12 +37,14 @@ final class Splitter {
                         edit.merge(),
                         edit.resolves(),
                         edit.ifMatch(),
-                        edit.ifNoneMatch()));
+                        edit.ifNoneMatch(),
+                        edit.replaces()));
             } else {
                 parts.add(Edit.patch(edit.collection(), edit.id(), part)
                         .keepingNull(edit.op() == Edit.Op.PUT ? nullsIn(part) : nulls)
                         .merging(edit.merge())
-                        .resolving(edit.resolves()));
+                        .resolving(edit.resolves())
+                        .replacing(edit.replaces()));
             }
         }
         return parts;

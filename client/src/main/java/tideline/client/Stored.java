@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param wholeBody the JSON from which {@code body} was converted, with the members that its class lacks. Null if it
  *     was not converted. It is not serialised, since that would disclose the members that the class leaves out.
  * @param writtenBy the user who made the write that {@code tag} names. Null for an anonymous token, and in an export.
+ * @param tags every write that has a value in it, for {@link Edit#replacing}. Null unless they were asked for.
  */
 public record Stored<T>(
         String collection,
@@ -38,7 +39,9 @@ public record Stored<T>(
         @JsonIgnore @Nullable Json wholeBody,
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("written_by") @Nullable
-        String writtenBy) {
+        String writtenBy,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Tag> tags) {
     public Stored(
             String collection,
             String id,
@@ -49,7 +52,7 @@ public record Stored<T>(
             @Nullable Long writtenAtMillis,
             @Nullable String etag,
             @Nullable Json wholeBody) {
-        this(collection, id, body, tag, conflicts, winners, writtenAtMillis, etag, wholeBody, null);
+        this(collection, id, body, tag, conflicts, winners, writtenAtMillis, etag, wholeBody, null, null);
     }
 
     public Stored(
@@ -96,7 +99,7 @@ public record Stored<T>(
 
     <B> Stored<B> with(B other) {
         return new Stored<>(
-                collection, id, other, tag, conflicts, winners, writtenAtMillis, etag, bodyAsRead(), writtenBy);
+                collection, id, other, tag, conflicts, winners, writtenAtMillis, etag, bodyAsRead(), writtenBy, tags);
     }
 
     Json bodyAsRead() {

@@ -1,5 +1,6 @@
 package tideline.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +32,12 @@ public final class Sync implements AutoCloseable {
      */
     public record Checkpoint(String text, String state, long atMillis) implements Event {}
 
-    private record Question(List<String> scope, @Nullable String checkpoint, boolean live, boolean abbreviate) {}
+    private record Question(
+            List<String> scope,
+            @Nullable String checkpoint,
+            boolean live,
+            boolean abbreviate,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tags) {}
 
     private record Line(
             Reads.@Nullable Shown record,
@@ -47,12 +53,12 @@ public final class Sync implements AutoCloseable {
     private final boolean isLive;
     private String checkpoint = "";
 
-    Sync(Reads reads, List<String> scope, @Nullable String from, boolean isLive) {
+    Sync(Reads reads, List<String> scope, @Nullable String from, boolean isLive, boolean listsTags) {
         this.http = reads.http();
         this.isLive = isLive;
         this.lines = http.stream(
                 reads.overMany("sync"),
-                Json.of(new Question(scope, from, isLive, true)),
+                Json.of(new Question(scope, from, isLive, true, listsTags)),
                 reads.condition().withoutPartial());
     }
 

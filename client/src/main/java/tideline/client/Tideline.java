@@ -170,12 +170,17 @@ public final class Tideline implements AutoCloseable {
      * @param checkpoint from any replica, or null for all of the records
      */
     public Sync sync(List<String> scope, @Nullable String checkpoint) {
-        return new Sync(reads, scope, checkpoint, false);
+        return new Sync(reads, scope, checkpoint, false, false);
     }
 
     /** As {@link #sync}, but it goes on, with a checkpoint at least every second while the ranges change. */
     public Sync syncLive(List<String> scope, @Nullable String checkpoint) {
-        return new Sync(reads, scope, checkpoint, true);
+        return new Sync(reads, scope, checkpoint, true, false);
+    }
+
+    /** As {@link #sync} or {@link #syncLive}, with each record's {@link Stored#tags}. */
+    public Sync syncWithTags(List<String> scope, @Nullable String checkpoint, boolean isLive) {
+        return new Sync(reads, scope, checkpoint, isLive, true);
     }
 
     /** The bytes of a backup as of one instant, for {@code tideline restore}. Close the stream. Needs admin access. */

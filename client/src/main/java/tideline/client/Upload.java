@@ -22,7 +22,8 @@ public record Upload(
         Edit.Merge merge,
         List<Tag> resolves,
         @Nullable String ifMatch,
-        @Nullable String ifNoneMatch) {
+        @Nullable String ifNoneMatch,
+        @Nullable List<Tag> replaces) {
     /** The stream is closed once it has been sent. Under an idempotency key, it may be opened again to resend it. */
     public interface Source {
         InputStream open() throws IOException;
@@ -44,24 +45,29 @@ public record Upload(
     }
 
     public static Upload of(Source source, long sizeBytes, String type) {
-        return new Upload(source, sizeBytes, type, Edit.Merge.KEEP, List.of(), null, null);
+        return new Upload(source, sizeBytes, type, Edit.Merge.KEEP, List.of(), null, null, null);
     }
 
     public Upload merging(Edit.Merge rule) {
-        return new Upload(source, sizeBytes, type, rule, resolves, ifMatch, ifNoneMatch);
+        return new Upload(source, sizeBytes, type, rule, resolves, ifMatch, ifNoneMatch, replaces);
     }
 
     public Upload resolving(List<Tag> conflicts) {
-        return new Upload(source, sizeBytes, type, merge, conflicts, ifMatch, ifNoneMatch);
+        return new Upload(source, sizeBytes, type, merge, conflicts, ifMatch, ifNoneMatch, replaces);
+    }
+
+    public Upload replacing(@Nullable List<Tag> seen) {
+        return new Upload(source, sizeBytes, type, merge, resolves, ifMatch, ifNoneMatch, seen);
     }
 
     /** @param etag of the record, and not of a file */
     public Upload ifUnchanged(String etag) {
-        return new Upload(source, sizeBytes, type, merge, resolves, Objects.requireNonNull(etag), ifNoneMatch);
+        return new Upload(
+                source, sizeBytes, type, merge, resolves, Objects.requireNonNull(etag), ifNoneMatch, replaces);
     }
 
     /** Only if there is no such record. */
     public Upload ifAbsent() {
-        return new Upload(source, sizeBytes, type, merge, resolves, ifMatch, "*");
+        return new Upload(source, sizeBytes, type, merge, resolves, ifMatch, "*", replaces);
     }
 }

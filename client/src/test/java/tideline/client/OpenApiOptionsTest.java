@@ -55,7 +55,7 @@ class OpenApiOptionsTest {
         Upload upload = Upload.of(new byte[0], "image/png").resolving(List.of(new Tag("a:1:1")));
         Users users = replica.withIdempotencyKey("k").users().through(second);
         return List.of(
-                () -> notes.get("1"),
+                () -> notes.getWithTags("1"),
                 () -> notes.scan(Range.ALL.startingWith("a").following("a")).close(),
                 () -> notes.page(query),
                 () -> notes.count(query),
@@ -66,12 +66,12 @@ class OpenApiOptionsTest {
                 () -> notes.deleteIndexThrough("i", second),
                 () -> replica.withIdempotencyKey("k", Instant.now())
                         .writeThrough(List.of(edit.ifUnchanged("e")), second),
-                () -> replica.write(edit.ifAbsent()),
+                () -> replica.write(edit.ifAbsent().replacing(List.of())),
                 () -> replica.writeSalvaged(List.of("{\"salvaged\":{},\"written_by\":\"ann\"}")),
                 () -> replica.changes(ChangeFeed.OLDEST, "notes").close(),
                 () -> replica.changes("a-cursor").close(),
                 () -> replica.export(List.of("notes")).close(),
-                () -> replica.syncLive(List.of("notes"), "c").close(),
+                () -> replica.syncWithTags(List.of("notes"), "c", true).close(),
                 () -> replica.backup().close(),
                 () -> users.put("ann", Rights.ADMIN.until(Instant.EPOCH)),
                 () -> users.get("ann"),
@@ -84,7 +84,7 @@ class OpenApiOptionsTest {
                 () -> users.getRole("crew"),
                 () -> users.removeRole("crew"),
                 users::roles,
-                () -> photo.putThrough(upload.ifUnchanged("e").ifAbsent(), second),
+                () -> photo.putThrough(upload.ifUnchanged("e").ifAbsent().replacing(List.of()), second),
                 () -> photo.writtenAs(new Tag("a:1:1")).from(1).open(),
                 replica::me,
                 replica::collections,

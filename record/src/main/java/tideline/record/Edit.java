@@ -1,6 +1,7 @@
 package tideline.record;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Tag;
 
@@ -11,6 +12,7 @@ import tideline.clock.Tag;
  * @param resolves the conflicting values that this edit settles
  * @param salvaged null unless it is the copy of a stranded write
  * @param author the user who asks, or null for an anonymous token
+ * @param replaces unless it is null, the only writes whose values a {@code keep} edit replaces or removes
  */
 public record Edit(
         Op op,
@@ -20,7 +22,8 @@ public record Edit(
         List<Tag> resolves,
         Precondition precondition,
         @Nullable Salvaged salvaged,
-        @Nullable String author) {
+        @Nullable String author,
+        @Nullable Set<Tag> replaces) {
     public Edit(
             Op op,
             Merge merge,
@@ -29,7 +32,7 @@ public record Edit(
             List<Tag> resolves,
             Precondition precondition,
             @Nullable Salvaged salvaged) {
-        this(op, merge, key, fields, resolves, precondition, salvaged, null);
+        this(op, merge, key, fields, resolves, precondition, salvaged, null, null);
     }
 
     public Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> resolves, Precondition precondition) {
@@ -45,11 +48,15 @@ public record Edit(
     }
 
     public Edit withAuthor(@Nullable String user) {
-        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, user);
+        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, user, replaces);
     }
 
     public Edit withFields(List<Field> others) {
-        return new Edit(op, merge, key, others, resolves, precondition, salvaged, author);
+        return new Edit(op, merge, key, others, resolves, precondition, salvaged, author, replaces);
+    }
+
+    public Edit replacing(@Nullable Set<Tag> tags) {
+        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, author, tags);
     }
 
     /** Roughly. */

@@ -21,6 +21,21 @@ public record Replaced(Tag tag, List<String> fields, boolean presence, long afte
         return new Replaced(write, fields, false, isSparing ? write.tick() - 1 : 0);
     }
 
+    /**
+     * For when the writes from one tag on have been given other ticks.
+     *
+     * @param tags the new tag of each of those writes
+     */
+    public Replaced renumbered(Tag first, List<Tag> tags) {
+        if (tag.clock() != first.clock() || tag.tick() < first.tick()) {
+            return this;
+        }
+        long after = afterTick < first.tick()
+                ? afterTick
+                : tags.get((int) (afterTick - first.tick())).tick();
+        return new Replaced(tags.get((int) (tag.tick() - first.tick())), fields, presence, after);
+    }
+
     public Replaced withTag(Tag other) {
         return new Replaced(other, fields, presence, afterTick);
     }

@@ -211,7 +211,16 @@ class MergeModelTest {
                 next = new Tag(next.clock(), next.tick() + writes.size());
                 for (int i = 0; i < writes.size(); i++) {
                     Write write = writes.get(i);
-                    model.record(copies.get(i), write.tag(), write.stamp(), seen);
+                    Edit copy = copies.get(i);
+                    if (copy.replaces() != null
+                            && i > 0
+                            && unfinished.contains(writes.get(i - 1).tag())) {
+                        // Each copy of an edit replaces the one before.
+                        Set<Tag> named = new HashSet<>(copy.replaces());
+                        named.add(writes.get(i - 1).tag());
+                        copy = copy.replacing(named);
+                    }
+                    model.record(copy, write.tag(), write.stamp(), seen);
                     seen.add(write.tag());
                     apply(write);
                     if (!tags.contains(write.tag())) {

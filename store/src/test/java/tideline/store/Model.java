@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import tideline.clock.Tag;
@@ -52,6 +53,9 @@ final class Model {
                 removes.add(value);
             }
         }
+        if (edit.replaces() != null && edit.op() == Op.DELETE) {
+            removes.addAll(claimsThatGo(edit.replaces(), values, removes));
+        }
         events.put(tag, new Event(edit, tag, stamp, removes));
     }
 
@@ -85,7 +89,35 @@ final class Model {
                         conflicts);
     }
 
+    /** A clock's last claim stands for its earlier ones, and goes only if the clock keeps no older value. */
+    private static List<Value> claimsThatGo(Set<Tag> named, List<Value> values, Set<Value> removed) {
+        List<Value> gone = new ArrayList<>();
+        for (Value claim : values) {
+            List<Value> ofClock = values.stream()
+                    .filter(other -> other.tag().clock() == claim.tag().clock() && !removed.contains(other))
+                    .toList();
+            List<Value> upToIt = ofClock.stream()
+                    .filter(other -> other.tag().tick() <= claim.tag().tick())
+                    .toList();
+            boolean isLast = ofClock.stream()
+                    .filter(other -> other.field() == null)
+                    .findFirst()
+                    .equals(Optional.of(claim));
+            if (isLast && named.contains(claim.tag()) && upToIt.stream().allMatch(other -> other.field() == null)) {
+                gone.addAll(upToIt);
+            }
+        }
+        return gone;
+    }
+
     private boolean removes(Edit edit, Value value, boolean isShown) {
+        if (edit.replaces() != null) {
+            return value.field() != null
+                    && edit.replaces().contains(value.tag())
+                    && (edit.op() != Op.PATCH
+                            || edit.fields().stream()
+                                    .anyMatch(field -> field.name().equals(value.name())));
+        }
         if (edit.op() == Op.DELETE || value.field() == null) {
             return edit.op() == Op.DELETE;
         }

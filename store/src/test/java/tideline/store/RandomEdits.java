@@ -2,10 +2,14 @@ package tideline.store;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
@@ -44,6 +48,9 @@ public final class RandomEdits {
         }
         Collections.shuffle(fields, random);
         Merged record = shown.apply(key);
+        if (random.nextInt(4) == 0) {
+            return new Edit(op, Merge.KEEP, key, fields, List.of()).replacing(someTagsNear(record, random));
+        }
         List<Tag> resolves = record == null
                 ? List.of()
                 : record.conflicts().stream()
@@ -62,7 +69,25 @@ public final class RandomEdits {
                                 field.name(),
                                 '"' + (random.nextInt(1000, 9999) + " ").repeat(random.nextInt(70_000)) + '"'))
                 .toList();
-        return new Edit(edit.op(), edit.merge(), edit.key(), fields, edit.resolves());
+        return new Edit(edit.op(), edit.merge(), edit.key(), fields, edit.resolves()).replacing(edit.replaces());
+    }
+
+    /** Of values that stand, of values that are gone, and of no write at all. */
+    private static Set<Tag> someTagsNear(Merged record, Random random) {
+        Set<Tag> tags = new HashSet<>();
+        if (record != null) {
+            Stream.concat(
+                            Stream.of(record.tag()),
+                            record.conflicts().stream()
+                                    .flatMap(conflict -> Stream.of(conflict.tag(), conflict.winnerTag())))
+                    .flatMap(tag -> LongStream.rangeClosed(Math.max(1, tag.tick() - 3), tag.tick())
+                            .mapToObj(tick -> new Tag(tag.clock(), tick)))
+                    .distinct()
+                    .filter(_ -> random.nextInt(3) > 0)
+                    .forEach(tags::add);
+        }
+        tags.add(new Tag(random.nextLong(), 1));
+        return tags;
     }
 
     private static String value(Random random) {

@@ -1,5 +1,6 @@
 package tideline.cli.data;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -20,6 +21,12 @@ final class EditOptions {
     @Option(names = "--resolves", paramLabel = "TAG", split = ",", description = "Conflicting values to settle.")
     private List<String> resolves = List.of();
 
+    @Option(
+            names = "--replaces",
+            paramLabel = "TAG,...",
+            description = "Replace only these writes' values, or none if it is empty.")
+    private @Nullable String replaces;
+
     @Option(names = "--if-match", paramLabel = "ETAG", description = "Only if the record is as `get` showed it.")
     private @Nullable String ifMatch;
 
@@ -27,13 +34,22 @@ final class EditOptions {
     private boolean ifAbsent;
 
     Edit applyTo(Edit edit) {
-        Edit merged = edit.merging(merge).resolving(tags());
+        Edit merged = edit.merging(merge).resolving(tags()).replacing(replaced());
         return conditional(merged, merged::ifAbsent, merged::ifUnchanged);
     }
 
     Upload applyTo(Upload upload) {
-        Upload merged = upload.merging(merge).resolving(tags());
+        Upload merged = upload.merging(merge).resolving(tags()).replacing(replaced());
         return conditional(merged, merged::ifAbsent, merged::ifUnchanged);
+    }
+
+    private @Nullable List<Tag> replaced() {
+        return replaces == null
+                ? null
+                : Arrays.stream(replaces.split(","))
+                        .filter(tag -> !tag.isEmpty())
+                        .map(Tag::new)
+                        .toList();
     }
 
     private List<Tag> tags() {

@@ -17,11 +17,21 @@ record ImportLine(Edit edit, boolean hasConflicts, boolean isSalvaged) {
     static final String INDEXES = "tideline-indexes";
 
     private static final List<String> OF_A_WRITE = List.of(
-            "op", "collection", "id", "body", "nulls", "merge", "resolves", "if_match", "if_none_match", "salvaged");
+            "op",
+            "collection",
+            "id",
+            "body",
+            "nulls",
+            "merge",
+            "resolves",
+            "replaces",
+            "if_match",
+            "if_none_match",
+            "salvaged");
 
     /** These tell of the record that was read, and ask nothing of the new write. */
     private static final List<String> OF_A_RECORD =
-            List.of("tag", "conflicts", "winners", "written_at_millis", "written_by", "etag");
+            List.of("tag", "tags", "conflicts", "winners", "written_at_millis", "written_by", "etag");
 
     private static final Json NULL = Json.parse("null");
 
@@ -63,7 +73,8 @@ record ImportLine(Edit edit, boolean hasConflicts, boolean isSalvaged) {
                 choice(members, "merge", Edit.Merge.class, Edit.Merge.KEEP),
                 members.get("resolves") instanceof Json tags ? listOf(tags, Tag[].class, "resolves") : List.of(),
                 string(members, "if_match"),
-                string(members, "if_none_match"));
+                string(members, "if_none_match"),
+                members.get("replaces") instanceof Json seen ? listOf(seen, Tag[].class, "replaces") : null);
         boolean isPlain = edit.op() == Edit.Op.PUT && edit.ifMatch() == null && edit.ifNoneMatch() == null;
         if (collection.equals(INDEXES) && !isPlain && !isSalvaged) {
             throw new IllegalArgumentException("an index can only be put, and without a condition");

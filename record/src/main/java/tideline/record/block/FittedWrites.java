@@ -51,12 +51,7 @@ public record FittedWrites(List<Write> writes, List<Tag> tags) {
     }
 
     private static List<Replaced> renumbered(List<Replaced> replaces, Tag first, List<Tag> tags) {
-        return replaces.stream()
-                .map(entry ->
-                        entry.tag().clock() == first.clock() && entry.tag().tick() >= first.tick()
-                                ? entry.withTag(tags.get((int) (entry.tag().tick() - first.tick())))
-                                : entry)
-                .toList();
+        return replaces.stream().map(entry -> entry.renumbered(first, tags)).toList();
     }
 
     /** An entry is never cut. It names the fields of one write, so it is no longer than one body. */

@@ -24,6 +24,8 @@ import tideline.record.entry.EntrySlice;
 import tideline.record.entry.FieldNumbers;
 import tideline.record.entry.RecordVersion;
 import tideline.record.large.FieldEntries;
+import tideline.record.large.GarbageMarks;
+import tideline.record.large.LargeRecord;
 import tideline.record.large.SortedFieldScan;
 import tideline.record.large.StoredCell;
 import tideline.record.merge.RecordState;
@@ -96,11 +98,19 @@ public final class LiveValueIndex {
 
     LiveValueIndex(UnreadFields unread, ReplacedBudget budget) {
         this.unread = unread;
-        SortedFieldScan sweep = unread.indexedFields();
+        // A first value costs no more than the edit that named its field.
+        addAll(unread.indexedFields(), 0, budget);
+    }
+
+    /** Of every field of a large record. */
+    LiveValueIndex(LargeRecord held, ReplacedBudget budget) {
+        addAll(new SortedFieldScan(held, _ -> true, GarbageMarks.IGNORED), FIELD_BYTES, budget);
+    }
+
+    private void addAll(SortedFieldScan sweep, int bytesPerField, ReplacedBudget budget) {
         for (FieldEntries field = sweep.next(); field != null; field = sweep.next()) {
             List<StoredCell> values = field.values();
-            // A first value costs no more than the edit that named its field.
-            budget.spend((long) CONFLICT_BYTES * Math.max(0, values.size() - 1));
+            budget.spend(bytesPerField + (long) CONFLICT_BYTES * Math.max(0, values.size() - 1));
             for (StoredCell value : values.reversed()) {
                 add(List.of(field.name()), shared(value.head().tag()));
             }
@@ -142,15 +152,20 @@ public final class LiveValueIndex {
         boolean claimsExistence =
                 edit.op() != Op.DELETE && edit.fields().stream().allMatch(field -> field.json() == null);
         List<Loss> lost = new ArrayList<>();
-        if (edit.op() == Op.DELETE) {
+        Set<Tag> named = edit.replaces();
+        if (edit.op() == Op.DELETE && named == null) {
             noteLoss(repeated, EntrySlice.NONE, lost);
             repeated = List.of();
         }
         Set<Tag> resolves = new HashSet<>(edit.resolves());
-        boolean isSparing = false;
+        // Outside its scope a replica cannot see whether its clock has a value to spare.
+        boolean isSparing = named != null && edit.op() != Op.DELETE && !claimsExistence;
         for (EntrySlice name : List.copyOf(edit.op() == Op.PATCH ? fields.keySet() : byField.keySet())) {
             Field field = fields.get(name);
-            if (edit.merge() == Merge.KEEP && field != null && field.json() != null) {
+            boolean sets = field != null && field.json() != null;
+            if (named != null && !(sets && PartName.parse(name) != null)) {
+                removeNamed(name, named, lost);
+            } else if (edit.merge() == Merge.KEEP && sets) {
                 isSparing |= overwrite(name, tag, resolves, lost);
             } else if (!name.isNone() || edit.op() == Op.DELETE || edit.merge() == Merge.LATEST) {
                 noteLoss(remove(name, _ -> true), name, lost);
@@ -161,8 +176,15 @@ public final class LiveValueIndex {
         } else {
             lost.removeIf(Loss::isImplied);
         }
-        if (edit.op() == Op.PUT && byField.containsKey(EntrySlice.NONE) && areTooManyToList(lost)) {
-            replaceClaims(lost);
+        if (named != null && edit.op() == Op.DELETE) {
+            replaceClaims(named::contains, lost);
+        } else if (named == null
+                && edit.op() == Op.PUT
+                && byField.containsKey(EntrySlice.NONE)
+                && areTooManyToList(lost)) {
+            // A claim that stayed would force the put to list every later field of that clock's, and the put shows as
+            // well that the record exists.
+            replaceClaims(_ -> true, lost);
         }
         if (claimsExistence) {
             remove(EntrySlice.NONE, claim -> claim.clock() == tag.clock());
@@ -199,6 +221,17 @@ public final class LiveValueIndex {
         return olderTicks.applyAsLong(by) > 0;
     }
 
+    /** Takes those writes' values from a field. A lasting mark stays, since the writer does not repeat it. */
+    private void removeNamed(EntrySlice name, Set<Tag> named, List<Loss> losses) {
+        if (name.isNone()
+                || (PartName.parse(name) instanceof PartName part && part.kind().isLasting())) {
+            return;
+        }
+        List<Tag> lost = remove(name, named::contains);
+        ToLongFunction<Tag> olderTicks = olderTicksAmong(byField.getOrDefault(name, List.of()), lost.size());
+        lost.forEach(tag -> losses.add(new Loss(List.of(tag), name, olderTicks.applyAsLong(tag), false)));
+    }
+
     /** Gives the tick of the nearest older value that a tag's clock has among the rivals, or 0. */
     private ToLongFunction<Tag> olderTicksAmong(List<Tag> rivals, int lookUps) {
         if (lookUps > MOST_SEARCHES) {
@@ -229,13 +262,10 @@ public final class LiveValueIndex {
                 || (unread != null && unread.hasMoreCellsThan(MOST_LISTED_BY_CHOICE));
     }
 
-    /**
-     * A claim that stayed would force the put to list every later field of that clock's. The put shows that the record
-     * exists as well as the claim did, so the claim goes with those fields, unless its clock keeps something older.
-     */
-    private void replaceClaims(List<Loss> losses) {
+    /** A claim goes only with all that its clock wrote before it, so it stays if that clock keeps something older. */
+    private void replaceClaims(Predicate<Tag> goes, List<Loss> losses) {
         noteLoss(
-                remove(EntrySlice.NONE, claim -> !isSameClock(valueCounts.lowerKey(claim), claim)),
+                remove(EntrySlice.NONE, claim -> goes.test(claim) && !isSameClock(valueCounts.lowerKey(claim), claim)),
                 EntrySlice.NONE,
                 losses);
     }

@@ -177,6 +177,11 @@ public final class RecordEdits {
     }
 
     private LiveValueIndex liveValuesIn(LargeRecord held, List<Pending> part) {
+        // Such an edit may leave values in any field.
+        if (part.stream()
+                .anyMatch(each -> each.edit().replaces() != null && each.edit().op() != Op.PATCH)) {
+            return new LiveValueIndex(held, out.budgetForIndex());
+        }
         Set<EntrySlice> names = new HashSet<>(List.of(EntrySlice.NONE));
         part.forEach(each -> each.edit().fields().forEach(field -> names.add(EntrySlice.of(field.name()))));
         return new LiveValueIndex(new UnreadFields(held, names), out.budgetForIndex());

@@ -92,9 +92,7 @@ public final class WriteDraft {
     }
 
     private List<Replaced> renumbered(List<Replaced> share, List<Tag> tags) {
-        share.replaceAll(entry -> entry.tag().clock() == clock && entry.tag().tick() >= FIRST_TICK
-                ? entry.withTag(tags.get((int) (entry.tag().tick() - FIRST_TICK)))
-                : entry);
+        share.replaceAll(entry -> entry.renumbered(new Tag(clock, FIRST_TICK), tags));
         return share;
     }
 

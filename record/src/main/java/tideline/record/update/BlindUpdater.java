@@ -10,6 +10,7 @@ import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
+import tideline.record.UnreadRecordException;
 import tideline.record.Write;
 import tideline.record.update.PartName.Kind;
 
@@ -29,11 +30,18 @@ public final class BlindUpdater {
         return saved.size() >= MOST_TOTALS;
     }
 
-    /** For the edits of one commit, which then goes to {@link #noteSaved} unless it fails. */
+    /**
+     * For the edits of one commit, which then goes to {@link #noteSaved} unless it fails.
+     *
+     * @throws UnreadRecordException if one names the only writes that it replaces, which a blind write cannot say
+     */
     public List<Edit> expand(List<Edit> edits, Tag first, long nowMillis) {
         Map<Counter, RunningTotal> made = new HashMap<>();
         List<Edit> expanded = new ArrayList<>(edits.size());
         for (Edit edit : edits) {
+            if (edit.replaces() != null) {
+                throw new UnreadRecordException();
+            }
             var now = new RunningTotal.Moment(first.tick() + expanded.size(), nowMillis);
             expanded.add(PartName.isAmong(edit.fields()) ? expand(edit, first.clock(), now, made) : edit);
         }

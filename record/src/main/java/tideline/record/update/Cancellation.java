@@ -1,11 +1,14 @@
 package tideline.record.update;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.update.PartName.Kind;
 
@@ -46,6 +49,40 @@ final class Cancellation {
                         .holding(RunningTotal.toJson(joined(before, seen))));
             }
         });
+        return marks;
+    }
+
+    /**
+     * For a write that replaces only some writes' values. A source that has added more since its client read the record no
+     * longer has the total that the client saw. That total is known if it was the first of two, and is otherwise in doubt.
+     */
+    static List<Field> marksForNamed(FieldParts field, Set<Tag> named, long clock) {
+        Map<Long, Long> lastNamed = new HashMap<>();
+        named.forEach(tag -> lastNamed.merge(tag.clock(), tag.tick(), Math::max));
+        List<Field> doubts = new ArrayList<>();
+        List<Field> marks = marksFor(field, false, "", (name, value) -> {
+            List<RunningTotal> totals = RunningTotal.parse(value.json());
+            long lastTick = lastNamed.getOrDefault(value.head().clock(), -1L);
+            if (named.contains(value.head().tag())) {
+                return totals;
+            }
+            if (totals.size() != 1
+                    || totals.getFirst().count() == 1
+                    || lastTick < totals.getFirst().earliestTick()) {
+                return List.of();
+            }
+            if (totals.getFirst().count() == 2
+                    && named.contains(
+                            new Tag(value.head().clock(), totals.getFirst().earliestTick()))) {
+                return List.of(totals.getFirst().previous());
+            }
+            var doubt = new PartName(field.field, Kind.DOUBT, name.source() + "/" + RunningTotal.sourceOf(clock));
+            if (doubts.stream().noneMatch(other -> other.name().equals(doubt.text()))) {
+                doubts.add(new Field(doubt.text(), value.json()));
+            }
+            return List.of();
+        });
+        marks.addAll(doubts);
         return marks;
     }
 

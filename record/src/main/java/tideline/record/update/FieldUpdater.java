@@ -6,9 +6,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Limit;
+import tideline.clock.Tag;
+import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
@@ -109,7 +113,21 @@ final class FieldUpdater {
      *
      * @param json its new value, if it has one
      */
-    void replace(byte @Nullable [] json, Op op, Merge merge, Consumer<Field> out) {
+    void replace(byte @Nullable [] json, Edit edit, Consumer<Field> out) {
+        if (edit.replaces() instanceof Set<Tag> named) {
+            replaceNamed(named, edit.op(), out);
+        } else {
+            replaceShown(json == null, edit.op(), edit.merge(), out);
+        }
+        if (json != null) {
+            held.plain.addFirst(FieldValue.of(pending, json));
+        }
+        type = null;
+        arrays = null;
+        elementBytes = edit.replaces() == null ? 0 : -1;
+    }
+
+    private void replaceShown(boolean isRemoval, Op op, Merge merge, Consumer<Field> out) {
         // A latest value hides the older ones under its name, and those may be marks that went further.
         String idSuffix = merge == Merge.LATEST && op == Op.PATCH ? "/" + RunningTotal.sourceOf(clock) : "";
         List<Field> marks =
@@ -120,17 +138,26 @@ final class FieldUpdater {
         }
         held.parts.keySet().removeIf(name -> op != Op.PATCH || !name.kind().isLasting());
         marks.forEach(mark -> write(mark, out));
-        if (json == null || merge == Merge.LATEST) {
+        if (isRemoval || merge == Merge.LATEST) {
             held.plain.clear();
         } else if (!held.plain.isEmpty()) {
             held.plain.removeFirst();
         }
-        if (json != null) {
-            held.plain.addFirst(FieldValue.of(pending, json));
+    }
+
+    private void replaceNamed(Set<Tag> named, Op op, Consumer<Field> out) {
+        List<Field> marks = Cancellation.marksForNamed(held, named, clock);
+        Predicate<FieldValue> isNamed = value -> named.contains(value.head().tag());
+        held.plain.removeIf(isNamed);
+        for (PartName name : held.cancellable()) {
+            List<FieldValue> values = Objects.requireNonNull(held.parts.get(name));
+            boolean isRewritten = marks.stream().anyMatch(mark -> mark.name().equals(name.text()));
+            if (values.removeIf(isNamed) && op == Op.PATCH && !isRewritten) {
+                out.accept(name.removal());
+            }
         }
-        type = null;
-        arrays = null;
-        elementBytes = 0;
+        held.parts.values().removeIf(List::isEmpty);
+        marks.forEach(mark -> write(mark, out));
     }
 
     /** The marker keeps an emptied set in being. */

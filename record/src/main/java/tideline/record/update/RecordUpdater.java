@@ -38,14 +38,14 @@ public final class RecordUpdater {
             Set<String> named = edit.fields().stream().map(Field::name).collect(Collectors.toSet());
             fields.forEach((name, field) -> {
                 if (!named.contains(name)) {
-                    field.replace(null, edit.op(), edit.merge(), out::add);
+                    field.replace(null, edit, out::add);
                 }
             });
         }
         for (Field field : edit.fields()) {
             if (!(PartName.parse(field.name()) instanceof PartName part)) {
                 out.add(field);
-                updaterOf(field.name()).replace(field.json(), edit.op(), edit.merge(), out::add);
+                updaterOf(field.name()).replace(field.json(), edit, out::add);
             } else if (part.kind() == PartName.Kind.INCREMENT) {
                 updaterOf(part.field()).increment(amountOf(field), now, out::add);
             } else if (field.json() == null) {

@@ -75,6 +75,7 @@ import tideline.sync.model.Role;
 public final class HttpApi implements Handler {
     private static final int REPORTS_AT_ONCE = 4;
     private static final String WAIT = "wait_for&timeout&allow_partial";
+    private static final String REPLACING = "merge&resolves&replaces&" + WAIT;
     private static final String WITHIN = "within&" + WAIT;
     private static final List<List<String>> REPORTS = List.of(List.of("v1", "status"), List.of("metrics"));
 
@@ -132,13 +133,13 @@ public final class HttpApi implements Handler {
         var userWrites = new UserWrites(replica, rights, writes);
         var syncs = new SyncCall(replica, name, reads, scheduler);
         routes = List.of(
-                Route.of("GET /v1/records/*/*?" + WAIT, READ, reads::get),
-                Route.of("PUT /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PUT, call)),
-                Route.of("PATCH /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.PATCH, call)),
+                Route.of("GET /v1/records/*/*?tags&" + WAIT, READ, reads::get),
+                Route.of("PUT /v1/records/*/*?" + REPLACING, WRITE, call -> writes.one(Op.PUT, call)),
+                Route.of("PATCH /v1/records/*/*?" + REPLACING, WRITE, call -> writes.one(Op.PATCH, call)),
                 Route.of("POST /v1/records/*/*?merge&resolves&" + WAIT, WRITE, writes::update),
-                Route.of("DELETE /v1/records/*/*?merge&resolves&" + WAIT, WRITE, call -> writes.one(Op.DELETE, call)),
+                Route.of("DELETE /v1/records/*/*?" + REPLACING, WRITE, call -> writes.one(Op.DELETE, call)),
                 Route.of("GET /v1/records/*/*/files/*?tag&ticket&" + WAIT, READ, fileReads::get),
-                Route.of("PUT /v1/records/*/*/files/*?merge&resolves&" + WAIT, WRITE, fileWrites::put),
+                Route.of("PUT /v1/records/*/*/files/*?" + REPLACING, WRITE, fileWrites::put),
                 Route.of("POST /v1/batch?merge&" + WAIT, WRITE, writes::batch),
                 Route.of("GET /v1/records/*?prefix&after&limit&" + WITHIN, READ, reads::scan),
                 Route.of("GET /v1/export?scope&" + WITHIN, READ, reads::export),

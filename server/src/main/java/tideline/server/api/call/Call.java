@@ -132,9 +132,18 @@ public record Call(Request request, RequestTarget target, Authorisation authoris
         return name == null ? null : InputChecks.collection(name);
     }
 
-    /** With commas between the tags, or with the parameter repeated, as generated clients send a list. */
     public List<Tag> resolves() {
-        return target.query().getOrDefault("resolves", List.of()).stream()
+        return tags("resolves");
+    }
+
+    /** Null if it is left out. An empty one names no write. */
+    public @Nullable List<Tag> replaces() {
+        return target.query().containsKey("replaces") ? tags("replaces") : null;
+    }
+
+    /** With commas between the tags, or with the parameter repeated, as generated clients send a list. */
+    private List<Tag> tags(String name) {
+        return target.query().getOrDefault(name, List.of()).stream()
                 .filter(tags -> !tags.isEmpty())
                 .flatMap(tags -> Arrays.stream(tags.split(",", -1)))
                 .map(InputChecks::tag)
@@ -155,10 +164,14 @@ public record Call(Request request, RequestTarget target, Authorisation authoris
     }
 
     public boolean allowsPartial() {
-        return switch (text("allow_partial")) {
+        return flag("allow_partial");
+    }
+
+    public boolean flag(String name) {
+        return switch (text(name)) {
             case "true" -> true;
             case "false", "" -> false;
-            case String other -> throw badRequest("allow_partial must be true or false, not " + quote(other) + ".");
+            case String other -> throw badRequest(name + " must be true or false, not " + quote(other) + ".");
         };
     }
 

@@ -156,6 +156,9 @@ public final class ScopeCheck {
         if (!edit.resolves().isEmpty()) {
             return "It cannot resolve that record's conflicts. Send this to a depot.";
         }
+        if (edit.replaces() != null && !edit.replaces().isEmpty()) {
+            return "It cannot replace that record's values. Send this to a depot.";
+        }
         if (updated.contains(edit.key())) {
             return "It cannot update that record, whose counters and sets it has not seen. Send this to a depot.";
         }

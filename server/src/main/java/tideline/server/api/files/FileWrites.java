@@ -73,8 +73,9 @@ public final class FileWrites {
                     412,
                     "Nothing was saved, because If-Match has a file's ETag. An upload takes the ETag of the record.");
         }
-        Function<String, Edit> setting =
-                value -> new Edit(Op.PATCH, merge, key, List.of(Field.of(field, value)), resolves, precondition);
+        Function<String, Edit> setting = value -> InputChecks.replacing(
+                new Edit(Op.PATCH, merge, key, List.of(Field.of(field, value)), resolves, precondition),
+                call.replaces());
         writes.refuseEarly(setting.apply("{}"), call);
 
         FileId id = receive(request);

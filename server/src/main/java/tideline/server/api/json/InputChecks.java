@@ -6,6 +6,7 @@ import static tideline.server.http.Problem.badRequest;
 import static tideline.server.http.Problem.quote;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.query.InputNode;
 import tideline.query.index.IndexDefinition;
+import tideline.record.Edit;
 import tideline.record.EntityTag;
 import tideline.record.Key;
 import tideline.record.Merge;
@@ -98,6 +100,18 @@ public final class InputChecks {
             case "delete" -> Op.DELETE;
             default -> throw badRequest("The op must be put, patch, update or delete, not " + quote(text) + ".");
         };
+    }
+
+    /** @param tags null if the edit replaces whatever its replica shows */
+    public static Edit replacing(Edit edit, @Nullable List<Tag> tags) {
+        if (tags == null) {
+            return edit;
+        }
+        if (edit.merge() != Merge.KEEP || !edit.resolves().isEmpty() || edit.salvaged() != null) {
+            throw badRequest(
+                    "A write with 'replaces' removes no other values, so it takes neither merge=latest nor 'resolves'.");
+        }
+        return edit.replacing(new HashSet<>(tags));
     }
 
     /** From the two headers, or from the members of a batch line that stand for them. */

@@ -12,10 +12,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.clock.Stamps;
+import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Write;
+import tideline.record.entry.StoredRecord;
+import tideline.record.origin.StandingWrites;
 
 /**
  * Records and writes as clients see them.
@@ -44,6 +47,15 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
         json.writeStringField("collection", record.key().collection());
         writeMembers(record);
         json.writeEndObject();
+    }
+
+    /** The member that lists the writes which have values in the record. */
+    public void writeTags(StoredRecord record) throws IOException {
+        json.writeArrayFieldStart("tags");
+        for (Tag tag : StandingWrites.in(record)) {
+            json.writeString(lineage.format(tag));
+        }
+        json.writeEndArray();
     }
 
     /** An export never gains a field, since the replicas of a mixed fleet are compared by it. */

@@ -49,6 +49,7 @@ final class CatchUpRead implements ReadScheduler.Reading {
     private final BlockingReplica replica;
     private final Lineage lineage;
     private final HeadWrites headWrites;
+    private final SyncLines.Style style;
     private final RangeSet ranges;
     private final Copy copy;
     private @Nullable Moment reached;
@@ -63,7 +64,8 @@ final class CatchUpRead implements ReadScheduler.Reading {
         record At(ClockMap map) implements Copy {}
     }
 
-    CatchUpRead(BlockingReplica replica, HeadWrites headWrites, RangeSet ranges, Copy copy) {
+    CatchUpRead(BlockingReplica replica, HeadWrites headWrites, SyncLines.Style style, RangeSet ranges, Copy copy) {
+        this.style = style;
         this.replica = replica;
         this.lineage = replica.storage().lineage();
         this.headWrites = headWrites;
@@ -109,14 +111,14 @@ final class CatchUpRead implements ReadScheduler.Reading {
     }
 
     private void writeAll(View view, OutputStream out) throws IOException {
-        try (var lines = new SyncLines(out, lineage);
+        try (var lines = new SyncLines(out, style);
                 RecordCursor records = view.all(null)) {
             if (!(copy instanceof Copy.None)) {
                 lines.writeReset();
             }
             while (records.next()) {
                 if (records.record() instanceof Merged record) {
-                    lines.write(record.key(), record);
+                    lines.write(record.key(), record, records::stored);
                 } else {
                     breakSilence(lines, out);
                 }
@@ -125,11 +127,11 @@ final class CatchUpRead implements ReadScheduler.Reading {
     }
 
     private void writeScanned(CachedCausalContext held, View view, OutputStream out) throws IOException {
-        try (var lines = new SyncLines(out, lineage);
+        try (var lines = new SyncLines(out, style);
                 RecordCursor records = view.all(null)) {
             while (records.next()) {
                 if (!records.stored().isWithin(held)) {
-                    lines.write(records.key(), records.record());
+                    lines.write(records.key(), records.record(), records::stored);
                 }
                 breakSilence(lines, out);
             }
@@ -163,17 +165,17 @@ final class CatchUpRead implements ReadScheduler.Reading {
     private void writeLogged(ChangedKeys changed, View unpaced, View view, ViewSource views, OutputStream out)
             throws IOException {
         Set<Key> keys = new HashSet<>();
-        try (var lines = new SyncLines(out, lineage)) {
+        try (var lines = new SyncLines(out, style)) {
             for (boolean hasMore = true; hasMore; ) {
                 views.checkpoint();
                 breakSilence(lines, out);
                 hasMore = changed.addSome(keys);
                 if (!hasMore || keys.size() >= BATCH_KEYS) {
-                    List<Key> large = RenderedRecords.of(keys, unpaced, lineage, BATCH_BYTES)
+                    List<Key> large = RenderedRecords.of(keys, unpaced, style, BATCH_BYTES)
                             .writeTo(out);
                     keys.clear();
                     for (Key key : large) {
-                        lines.write(key, view.get(key));
+                        lines.write(key, view.get(key), () -> view.find(key));
                     }
                     lines.flush();
                 }

@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.Lineage;
 import tideline.record.Key;
 import tideline.record.merge.RecordState;
 import tideline.record.range.RangeSet;
@@ -40,7 +39,7 @@ final class RenderedRecords {
         this.lines = new byte[keys.length][];
     }
 
-    static RenderedRecords of(Set<Key> keys, View view, Lineage lineage, long budgetBytes) {
+    static RenderedRecords of(Set<Key> keys, View view, SyncLines.Style style, long budgetBytes) {
         var rendered = new RenderedRecords(
                 keys.stream().map(RowKeys::of).sorted(Arrays::compareUnsigned).toArray(byte[][]::new));
         var next = new AtomicInteger();
@@ -50,7 +49,7 @@ final class RenderedRecords {
                 .parallel()
                 .forEach(_ -> {
                     try {
-                        rendered.render(next, view, lineage, budgetBytes);
+                        rendered.render(next, view, style, budgetBytes);
                     } catch (RuntimeException e) {
                         failure.set(e);
                     }
@@ -92,9 +91,9 @@ final class RenderedRecords {
         Arrays.fill(lines, null);
     }
 
-    private void render(AtomicInteger next, View view, Lineage lineage, long budgetBytes) {
+    private void render(AtomicInteger next, View view, SyncLines.Style style, long budgetBytes) {
         var buffer = new ByteArrayOutputStream();
-        try (var writer = new SyncLines(buffer, lineage)) {
+        try (var writer = new SyncLines(buffer, style)) {
             for (int first = next.getAndAdd(KEYS_PER_TURN);
                     first < keys.length;
                     first = next.getAndAdd(KEYS_PER_TURN)) {
@@ -102,7 +101,7 @@ final class RenderedRecords {
                     Key key = keyAt(i);
                     buffer.reset();
                     if (sizeBytes() < budgetBytes && view.find(key) instanceof RecordState small) {
-                        writer.write(key, small.visible(key));
+                        writer.write(key, small.visible(key), () -> small);
                         writer.flush();
                         lines[i] = buffer.toByteArray();
                     }

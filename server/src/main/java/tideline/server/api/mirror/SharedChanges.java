@@ -54,6 +54,7 @@ final class SharedChanges {
     private final BlockingReplica replica;
     private final Storage storage;
     private final HeadWrites headWrites;
+    private final SyncLines.Style style;
     private final List<RangeSet> followed = new ArrayList<>();
     private final Deque<Round> rounds = new ArrayDeque<>();
     private @Nullable RangeSet union;
@@ -61,10 +62,15 @@ final class SharedChanges {
     private boolean isRunning;
     private volatile CountDownLatch roundEnded = new CountDownLatch(1);
 
-    SharedChanges(BlockingReplica replica, HeadWrites headWrites) {
+    SharedChanges(BlockingReplica replica, HeadWrites headWrites, boolean listsTags) {
+        this.style = new SyncLines.Style(replica.storage().lineage(), listsTags);
         this.replica = replica;
         this.storage = replica.storage();
         this.headWrites = headWrites;
+    }
+
+    SyncLines.Style style() {
+        return style;
     }
 
     synchronized void follow(RangeSet ranges) {
@@ -127,8 +133,7 @@ final class SharedChanges {
             Moment now = Moment.of(view, state, headWrites);
             Round round = null;
             if (last != null && last.step() != now.step() && keysBetween(last, now, ranges) instanceof Set<Key> keys) {
-                round = new Round(
-                        last.step(), now, ranges, RenderedRecords.of(keys, view, storage.lineage(), ROUND_BYTES));
+                round = new Round(last.step(), now, ranges, RenderedRecords.of(keys, view, style, ROUND_BYTES));
             }
             publish(now, round);
             return now;

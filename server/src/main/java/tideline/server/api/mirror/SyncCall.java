@@ -42,7 +42,8 @@ public final class SyncCall {
     private final ReadScheduler scheduler;
     private final HeadWrites headWrites;
     private final CheckpointCheck check;
-    private final SharedChanges shared;
+    private final SharedChanges plain;
+    private final SharedChanges withTags;
     private final Quota syncs = new Quota(Limit.SYNCS);
     private final AtomicLong longReadsStartNanos = new AtomicLong(System.nanoTime() - LONG_READS_APART_NANOS);
     private final Semaphore queued = new Semaphore(MOST_QUEUED_READS, true);
@@ -53,7 +54,8 @@ public final class SyncCall {
         this.scheduler = scheduler;
         this.headWrites = new HeadWrites(replica.storage());
         this.check = new CheckpointCheck(replica, name, headWrites);
-        this.shared = new SharedChanges(replica, headWrites);
+        this.plain = new SharedChanges(replica, headWrites, false);
+        this.withTags = new SharedChanges(replica, headWrites, true);
     }
 
     public Response sync(Call call) throws IOException {
@@ -73,8 +75,11 @@ public final class SyncCall {
             case SyncCheckpoint given ->
                 check.canResume(given, ranges, call) ? new Copy.At(given.map()) : new Copy.Unusable();
         };
-        var stream =
-                new SyncStream(call, ranges, new CheckpointWriter(ranges, wanted.isLive() && wanted.abbreviates()));
+        var stream = new SyncStream(
+                call,
+                wanted.listsTags() ? withTags : plain,
+                ranges,
+                new CheckpointWriter(ranges, wanted.isLive() && wanted.abbreviates()));
         String type = "application/x-ndjson";
         return StateHeader.stamp(
                 wanted.isLive()
@@ -86,12 +91,14 @@ public final class SyncCall {
     /** One answer. */
     private final class SyncStream {
         private final Call call;
+        private final SharedChanges shared;
         private final RangeSet ranges;
         private final CheckpointWriter checkpoints;
         private long readAtNanos;
         private long checkpointAtNanos;
 
-        SyncStream(Call call, RangeSet ranges, CheckpointWriter checkpoints) {
+        SyncStream(Call call, SharedChanges shared, RangeSet ranges, CheckpointWriter checkpoints) {
+            this.shared = shared;
             this.call = call;
             this.ranges = ranges;
             this.checkpoints = checkpoints;
@@ -99,7 +106,7 @@ public final class SyncCall {
 
         Moment catchUp(Copy copy, OutputStream out) throws IOException {
             readAtNanos = System.nanoTime();
-            var read = new CatchUpRead(replica, headWrites, ranges, copy);
+            var read = new CatchUpRead(replica, headWrites, shared.style(), ranges, copy);
             awaitPlaceInQueue(out);
             var isQueued = new AtomicBoolean(true);
             Runnable leaveQueue = () -> queued.release(isQueued.getAndSet(false) ? 1 : 0);

@@ -3,10 +3,12 @@ package tideline.server.api.mirror;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Lineage;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.entry.StoredRecord;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.RecordWriter;
 
@@ -14,14 +16,19 @@ import tideline.server.api.json.RecordWriter;
 final class SyncLines implements AutoCloseable {
     private final JsonGenerator json;
     private final RecordWriter records;
+    private final boolean listsTags;
 
-    SyncLines(OutputStream out, Lineage lineage) throws IOException {
+    /** @param listsTags whether each record lists the writes that have values in it */
+    record Style(Lineage lineage, boolean listsTags) {}
+
+    SyncLines(OutputStream out, Style style) throws IOException {
         json = JsonOutput.generator(out);
-        records = new RecordWriter(json, lineage);
+        records = new RecordWriter(json, style.lineage());
+        listsTags = style.listsTags();
     }
 
-    /** @param record null if it does not exist */
-    void write(Key key, @Nullable Merged record) throws IOException {
+    /** @param record what readers see of the stored one, or null if it does not exist */
+    void write(Key key, @Nullable Merged record, Supplier<StoredRecord> stored) throws IOException {
         json.writeStartObject();
         if (record == null) {
             json.writeObjectFieldStart("removed");
@@ -29,8 +36,13 @@ final class SyncLines implements AutoCloseable {
             json.writeStringField("id", key.id());
             json.writeEndObject();
         } else {
-            json.writeFieldName("record");
-            records.writeWithCollection(record);
+            json.writeObjectFieldStart("record");
+            json.writeStringField("collection", key.collection());
+            records.writeMembers(record);
+            if (listsTags) {
+                records.writeTags(stored.get());
+            }
+            json.writeEndObject();
         }
         json.writeEndObject();
         json.writeRaw('\n');

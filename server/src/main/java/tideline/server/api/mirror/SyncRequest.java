@@ -15,18 +15,20 @@ import tideline.server.api.json.InputChecks;
  * @param checkpoint null if the client has nothing yet
  * @param abbreviates whether the client can complete a checkpoint from the one before it
  */
-record SyncRequest(RangeSet scope, @Nullable SyncCheckpoint checkpoint, boolean isLive, boolean abbreviates) {
+record SyncRequest(
+        RangeSet scope, @Nullable SyncCheckpoint checkpoint, boolean isLive, boolean abbreviates, boolean listsTags) {
     /** @throws tideline.query.BadQueryException if any part is not understood */
     static SyncRequest parse(byte[] json) {
         InputNode body = InputNode.parse(json, "the sync");
-        Map<String, InputNode> given = body.givenMembers(List.of("scope", "checkpoint", "live", "abbreviate"));
+        Map<String, InputNode> given = body.givenMembers(List.of("scope", "checkpoint", "live", "abbreviate", "tags"));
         RangeSet scope = RangeSet.parse(InputChecks.ranges(given.get("scope"), Limit.SYNC_RANGES));
         body.require(!scope.isEmpty(), "give a scope, such as [\"defects/D020..D039\"], or [\"*\"] for everything.");
         return new SyncRequest(
                 scope,
                 given.get("checkpoint") instanceof InputNode text ? checkpointIn(text) : null,
                 given.get("live") instanceof InputNode live && live.truth(),
-                given.get("abbreviate") instanceof InputNode abbreviate && abbreviate.truth());
+                given.get("abbreviate") instanceof InputNode abbreviate && abbreviate.truth(),
+                given.get("tags") instanceof InputNode tags && tags.truth());
     }
 
     private static SyncCheckpoint checkpointIn(InputNode member) {

@@ -108,11 +108,12 @@ final class BatchParser {
                 "nulls",
                 "merge",
                 "resolves",
+                "replaces",
                 "if_match",
                 "if_none_match",
                 "salvaged",
                 "written_by");
-        private static final List<String> NOT_STRINGS = List.of("body", "nulls", "resolves", "salvaged");
+        private static final List<String> NOT_STRINGS = List.of("body", "nulls", "resolves", "replaces", "salvaged");
 
         private final UpdateParser updates;
         private @Nullable Op op;
@@ -122,6 +123,7 @@ final class BatchParser {
         private Set<String> nulls = Set.of();
         private Merge merge;
         private List<Tag> resolves = List.of();
+        private @Nullable List<Tag> replaces;
         private @Nullable String ifMatch;
         private @Nullable String ifNoneMatch;
         private @Nullable Salvaged salvaged;
@@ -170,7 +172,8 @@ final class BatchParser {
                 case "if_none_match" -> ifNoneMatch = json.string();
                 case "salvaged" -> salvaged = SalvagedLines.read(json);
                 case "written_by" -> author = InputChecks.userName(json.string());
-                default -> resolves = tags(json);
+                case "replaces" -> replaces = tags(member, json);
+                default -> resolves = tags(member, json);
             }
         }
 
@@ -197,9 +200,9 @@ final class BatchParser {
             return names;
         }
 
-        private static List<Tag> tags(JsonInput json) {
+        private static List<Tag> tags(String member, JsonInput json) {
             if (!json.take('[')) {
-                throw badRequest("Give 'resolves' as an array of tags.");
+                throw badRequest("Give " + quote(member) + " as an array of tags.");
             }
             List<Tag> tags = new ArrayList<>();
             for (boolean more = !json.take(']'); more; more = json.hasAnother(']')) {
@@ -228,6 +231,9 @@ final class BatchParser {
             if (isUpdate && !nulls.isEmpty()) {
                 throw badRequest("Leave out 'nulls'. A null in an update's $set is always a value.");
             }
+            if (isUpdate && replaces != null) {
+                throw badRequest("Leave out 'replaces'. Only a put, a patch or a delete takes it.");
+            }
             if (salvaged == null && !isUpdate) {
                 BodyParser.requirePlain(op, fields);
             }
@@ -244,7 +250,7 @@ final class BatchParser {
             if (salvaged != null) {
                 SalvagedLines.check(edit, salvaged);
             }
-            return author == null ? edit : edit.withAuthor(author);
+            return InputChecks.replacing(author == null ? edit : edit.withAuthor(author), replaces);
         }
     }
 }

@@ -91,8 +91,7 @@ public final class RecordReads {
                 Merged record = shown(key, entries, state, put, call);
                 if (isSmall(record)) {
                     String entityTag = checkedEntityTag(record, state, call);
-                    Response response =
-                            JsonOutput.object(200, json -> new RecordWriter(json, lineage).writeMembers(record));
+                    Response response = JsonOutput.object(200, membersOf(record, entries, call));
                     return StateHeader.stamp(response.header("ETag", entityTag), state);
                 }
             }
@@ -266,16 +265,28 @@ public final class RecordReads {
         HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", JsonOutput.JSON_TYPE);
         boolean headOnly = request.method().equals("HEAD");
         Reading reading = Reading.ofView((view, out) -> {
-            Merged record = shown(key, view.find(key), state, put, call);
+            StoredRecord stored = view.find(key);
+            Merged record = shown(key, stored, state, put, call);
             headers.set("ETag", checkedEntityTag(record, state, call));
             if (!headOnly) {
-                JsonOutput.writeObject(out, json -> new RecordWriter(json, lineage).writeMembers(record));
+                JsonOutput.writeObject(out, membersOf(record, stored, call));
             }
         });
         if (headOnly) {
             scheduler.runById(reading, request, OutputStream.nullOutputStream());
         }
         return new Response(200, headers, out -> scheduler.runById(reading, request, out));
+    }
+
+    private JsonOutput.Content membersOf(Merged record, StoredRecord stored, Call call) {
+        boolean listsTags = call.flag("tags");
+        return json -> {
+            var writer = new RecordWriter(json, lineage);
+            writer.writeMembers(record);
+            if (listsTags) {
+                writer.writeTags(stored);
+            }
+        };
     }
 
     /** The call's conditions are held against the very version that it would be sent. */

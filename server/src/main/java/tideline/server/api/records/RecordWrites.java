@@ -17,6 +17,7 @@ import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.Precondition;
+import tideline.record.UnreadRecordException;
 import tideline.record.origin.TooMuchToReplaceException;
 import tideline.record.update.WrongTypeException;
 import tideline.server.api.admin.Metrics;
@@ -81,7 +82,8 @@ public final class RecordWrites {
         if (op == Op.PATCH) {
             refuseNestedMergePatch(fields, call);
         }
-        return one(new Edit(op, merge, key, fields, resolves, precondition), call);
+        return one(
+                InputChecks.replacing(new Edit(op, merge, key, fields, resolves, precondition), call.replaces()), call);
     }
 
     public Response update(Call call) throws IOException {
@@ -279,6 +281,9 @@ public final class RecordWrites {
             case WriteOutcome.Failed(BlindConditionException _) ->
                 throw Problem.unavailable(
                         "Nothing was saved, because this replica is being refilled after damage, and cannot check a condition until that is over. Try again, or try another replica.");
+            case WriteOutcome.Failed(UnreadRecordException _) ->
+                throw Problem.unavailable(
+                        "Nothing was saved, because this replica is being refilled after damage, and cannot tell which values to replace until that is over. Try again, or try another replica.");
             case WriteOutcome.Failed(BlindOutsideScopeException _) ->
                 throw Problem.unavailable(
                         "Nothing was saved, because this train is being refilled, and until that is over a write outside its"

@@ -56,7 +56,8 @@ final class RequestIdentity {
                 .toList();
         var resolves = List.copyOf(new TreeSet<>(edit.resolves()));
         return new Edit(edit.op(), edit.merge(), edit.key(), fields, resolves, edit.precondition(), edit.salvaged())
-                .withAuthor(edit.author());
+                .withAuthor(edit.author())
+                .replacing(edit.replaces());
     }
 
     private static String hashOf(Stream<Edit> edits) {
@@ -80,6 +81,9 @@ final class RequestIdentity {
         }
         if (edit.salvaged() != null) {
             out.string(edit.salvaged().toString());
+        }
+        if (edit.replaces() != null) {
+            out.string("replaces " + new TreeSet<>(edit.replaces()));
         }
         // So that one user's keys mean nothing for another.
         if (edit.author() != null) {

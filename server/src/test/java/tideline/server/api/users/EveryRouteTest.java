@@ -82,6 +82,8 @@ class EveryRouteTest {
             "allow_partial",
             "merge",
             "resolves",
+            "replaces",
+            "tags",
             "tag",
             "ticket",
             "force",

@@ -163,6 +163,15 @@ class ScopedReplicaTest {
     }
 
     @Test
+    void twoWritesOutsideTheScopeThatReplaceNothingSpareEachOther() throws Exception {
+        String path = "/v1/records/defects/D999-spared";
+        String first = train.call("PATCH", path + "?replaces=", "{'a':1}").tag();
+        depot.await(train.call("PATCH", path + "?replaces=", "{'a':2}").tag());
+        assertEquals(first, depot.get(path).json().at("/conflicts/a/0/tag").asText());
+        train.call("PATCH", path + "?replaces=" + first, "{'a':3}").expect(421);
+    }
+
+    @Test
     void aWriteThatDependsOnARecordOutsideTheScopeFailsItsWholeBatch() throws Exception {
         train.call("PUT", OUTSIDE, "{}", "If-None-Match", "*").expect(421);
         train.call("PATCH", OUTSIDE + "?resolves=" + depot.get(OUTSIDE).tag(), "{'a':1}")

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -23,6 +24,7 @@ import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Precondition;
+import tideline.record.UnreadRecordException;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
@@ -250,6 +252,18 @@ class BlindWritesTest extends Script {
                 check();
             }
         }
+    }
+
+    @RepeatedTest(1)
+    void aWriteThatNamesAllItReplacesIsRefused() {
+        Edit edit = new Edit(Op.PUT, Merge.KEEP, new Key("notes", "put"), List.of(NEW), List.of()).replacing(Set.of());
+        List<WriteOutcome> outcomes = new ArrayList<>();
+        train.loop().run(() -> train.replica().write(List.of(edit), outcomes::add));
+        fleet.runUntil(() -> !outcomes.isEmpty());
+
+        assertInstanceOf(
+                UnreadRecordException.class,
+                assertInstanceOf(WriteOutcome.Failed.class, outcomes.getFirst()).cause());
     }
 
     @RepeatedTest(SEEDS)
