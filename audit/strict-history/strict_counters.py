@@ -110,9 +110,14 @@ class CounterRules:
                 record = found.get(id, dict(body={}, conflicts={}))
                 where, shown = (e["node"], e["kind"], e["t0"], e["state"], id), items_in(record["body"])
                 self.must("D99 a set is a sorted array", (tags := record["body"].get(SET, [])) == sorted(tags), *where, tags)
-                self.must("D96 increments do not conflict", all(len(self.removers[id, f, EVERY]) > 1 for f in record["conflicts"]), *where, record)
+                self.must("D96 increments do not conflict", all(self.were_set(e, id, *item) for item in record["conflicts"].items()), *where, record)
                 for item in shown.keys() | self.adders[id].keys():
                     self.check_item(e, id, item, shown[item], where)
+
+    def were_set(self, e, id, field, conflicts):
+        """Only the plain 0 of a write that set the counter can be a conflict, and only beside another."""
+        resets = [x for x in self.removers[id, field, EVERY] if x.t0 < e["t1"]]
+        return len(resets) > len(conflicts) and all(c["value"] == 0 and any(x.tag in (None, c["tag"]) for x in resets) for c in conflicts)
 
     def check_item(self, e, id, item, times, where):
         m, disk, held = self.m, disk_of(e), e["held"]

@@ -15,6 +15,8 @@ from strict_model import NEVER, is_saved
 TYPE = "application/x-write-"
 PHOTOS = 14
 GRACE = 10  # seconds, which is the least that --file-grace takes
+WAIT, FINAL_WAIT = 1, 5  # seconds that a read gives a replica to find a holder
+STOPS = "restart", "rescope", "damage_store", "full"  # the faults that may stop a replica cleanly
 COPIES = 3  # the default of --file-copies
 
 
@@ -72,7 +74,7 @@ class FileClients:
 
     def read(self, node, r):
         key = ("t", r.choice(self.traces[-r.choice([10, 60, 10 ** 6]):])) if self.traces and r.random() < 0.6 else ("f", f"{r.randrange(PHOTOS):02}")
-        self.read_file(node, *key, dict(timeout="1s"), r.choice([None, None, r.randrange(1, 400_000)]))
+        self.read_file(node, *key, dict(timeout=f"{WAIT}s"), r.choice([None, None, r.randrange(1, 400_000)]))
         return 0.15
 
     def read_file(self, node, c, id, query, last_bytes=None, **more):
@@ -101,13 +103,14 @@ class FileClients:
         shown = [(c, r["id"], v["value"], {"tag": v["tag"]} if "tag" in v else {})
                  for c, r in found for v in [dict(value=r["body"].get("a")), *r["conflicts"].get("a", ())] if type(v["value"]) is int]
         for c, id, n, query in shown if node.name == "train-1" else random.sample(shown, len(shown) // 4):
-            self.read_file(node, c, id, query | dict(timeout="5s"), due=n)
+            self.read_file(node, c, id, query | dict(timeout=f"{FINAL_WAIT}s"), due=n)
 
 
 class FileRules:
     def __init__(self, judge):
         self.judge, self.m, self.must = judge, judge.model, judge.must
         self.lost_disks = [e for e in judge.of("fault") if e["what"] in ("wipe", "backup", "copy")]
+        self.faults = judge.of("fault", "fault-end")
         self.rotted = {e["hash"] for e in judge.of("rotted")}
         self.all_sent = [e for e in judge.of("status") if e["status"] == 200 and e["got"].get("unsent_files") == 0]
 
@@ -117,7 +120,7 @@ class FileRules:
             if e["status"] in (200, 206):
                 self.check_bytes(e, where)
             else:
-                is_proper = e["status"] == 503 and e["retry"] or e["status"] == 410 and self.may_be_gone(e)
+                is_proper = e["status"] == 503 and e["retry"] and self.may_give_up(e) or e["status"] == 410 and self.may_be_gone(e)
                 is_empty_range = e["status"] == 416 and e["last_bytes"] and any(not hash_and_size(w.n)[1] for w in self.m.on[e["c"], e["id"]] if w.n)
                 self.must("D102 D103 a file is served, or is out of reach", is_proper or is_empty_range or self.judge.scopes.excuses(e), *where)
                 self.must("D100 a train has the files that it wrote", not self.is_own(e), *where)
@@ -133,6 +136,12 @@ class FileRules:
             self.must("D101 no wrong byte is served", hashlib.sha256(due if e["whole"] else due[:e["length"]]).hexdigest() == e["sha256"], *where, e["n"])
             if e["n"] not in self.m.doubtful and self.m.numbered.get(e["n"]):
                 self.judge.check_value(e, self.m.numbered[e["n"]][0], "a")
+
+    def may_give_up(self, e):
+        """A replica that can read the record waits for a holder as long as it was asked to, unless it stops or replaces its store."""
+        last = next((x for x in self.faults[::-1] if x["node"] == e["node"] and x["t1"] < e["t1"]), {})
+        may_stop = last.get("kind") == "fault" and last["what"] in STOPS or self.m.rescopes.may_await_any(e)
+        return e["t1"] - e["t0"] >= (FINAL_WAIT if "due" in e else WAIT) or may_stop or self.judge.may_lack_data(e)
 
     def may_be_gone(self, e):
         """No client puts an old reference back. So a file is gone only if it went with lost disks, or its reference went while the read was under way."""
@@ -152,11 +161,11 @@ class FileRules:
         tries = self.m.asked.get(n, (None, ()))[1]
         if not tries:
             return True
-        if hash_and_size(n)[0] in self.rotted and self.lost_disks:
-            return False
         author, began, rests = tries[0]["node"], tries[0]["t0"], [e["t1"] for e in self.judge.of("rest") if e["t1"] < t]
+        if hash_and_size(n)[0] in self.rotted and any(began < e["t1"] < t and ("depot" in e["node"] or e["node"] == author) for e in self.lost_disks):
+            return False
         first_rest = min((rest for rest in rests if rest > began), default=NEVER)
-        lost = [e for e in self.lost_disks if began < e["t1"] < first_rest]
+        lost = [e for e in self.lost_disks if began < e["t1"] < min(first_rest, t)]
         depots = len({e["node"] for e in lost if "depot" in e["node"]})
         kept_by = min(COPIES, sum("depot" in name for name in self.judge.replay.started))
         for since, until in zip(rests, rests[1:]):

@@ -7,7 +7,7 @@ from collections import Counter
 from strict_counters import CounterRules
 from strict_files import FileRules
 from strict_replay import *
-from strict_scopes import ScopeRules
+from strict_scopes import ScopeRules, key_of
 
 
 class Judge:
@@ -15,7 +15,7 @@ class Judge:
         self.events, self.counts, self.broken = events, Counter(), defaultdict(list)
         if void := self.of("void"):
             raise ValueError(f"a fault could not be made: {void[0]}")
-        self.full, self.damaged = self.of("full"), self.of("damaged")
+        self.full = self.of("full")
         self.last_served = {(e["node"], e["disk"]): e["t0"] for e in self.of("write") if is_saved(e)}
         self.serving_since = {(e["node"], e["life"]): e["t1"] for e in reversed(self.of("status")) if e["status"] == 200}
         self.first_sent = {e["request"]: e["t0"] for e in reversed(self.of("write"))}
@@ -37,12 +37,22 @@ class Judge:
     def of(self, *kinds):
         return [e for e in self.events if e["kind"] in kinds]
 
-    def was_damaged(self, node, t):
-        return any(d["node"] == node and d["t1"] < t for d in self.damaged)
+    def may_be_restoring(self, e):
+        """Whether this is a 503 from a new or damaged disk that says it is restoring."""
+        says_so = e["state"] == "restoring" or "restoring" in str(e.get("got"))
+        return e["status"] == 503 and says_so and bool(e["disk"] or self.model.was_damaged(e, "log", "store"))
+
+    def may_meet_a_bad_block(self, e):
+        return e["status"] == 503 and self.model.was_damaged(e, "store") and "store that is damaged" in str(e.get("got"))
 
     def may_lack_data(self, e):
-        """Whether this is a 503 from a replica that was damaged, or is restoring a new disk."""
-        return e["status"] == 503 and (self.was_damaged(e["node"], e["t1"]) or e["disk"] and "restoring" in str(e["got"]))
+        return self.may_be_restoring(e) or self.may_meet_a_bad_block(e)
+
+    def may_lack_its_record(self, e):
+        """Whether a write gets a 503 that docs/disk-faults.md or docs/scopes.md allows. Any other is saved, blind if need be."""
+        kept = [line for line in e["lines"] if line["merge"] == "keep"]
+        is_refilled_outside = e["status"] == 503 and self.model.is_refilling(e) and self.model.was_damaged(e) and any(not includes(e["scope"], key_of(line)) for line in kept)
+        return "cond" in e and self.may_lack_data(e) or kept and self.may_meet_a_bad_block(e) or is_refilled_outside
 
     def may_lack_key(self, e):
         """Whether a replaced disk refuses a key that does not name it, and vouches for no time in which the old disk could answer."""
@@ -52,7 +62,7 @@ class Judge:
         self.must("a new disk vouches only for its own time", e["t1"] - e["kept"] > max(old_answers, default=-NEVER), *where(e))
         if (first := self.first_sent[e["request"]]) > self.serving_since.get((e["node"], e["life"]), NEVER) and first == e["t0"]:
             self.must("D74 a new disk vouches for a new key", e["kept"] > e["t1"] - first, *where(e), e["kept"])
-        is_replaced = e["disk"] or self.was_damaged(e["node"], e["t1"])
+        is_replaced = e["disk"] or self.model.was_damaged(e)
         return e["status"] == 503 and "key" in e and is_replaced and e["named_disk"] != e["doubting_disk"]
 
     def may_lack_first_try(self, e):
@@ -88,8 +98,7 @@ class Judge:
     def check_writes(self):
         answered = {}
         for e in (e for e in self.of("write") if e["status"] > 0):
-            reads_first = "cond" in e or self.was_damaged(e["node"], e["t1"])
-            may_refuse = "cond" in e and e["status"] == 412 or reads_first and self.may_lack_data(e) or self.may_lack_room(e)
+            may_refuse = "cond" in e and e["status"] == 412 or self.may_lack_its_record(e) or self.may_lack_room(e)
             may_refuse = self.may_lack_key(e) or self.may_lack_first_try(e) or self.scopes.excuses(e) or may_refuse
             self.must("B14 a write is taken", is_saved(e) or may_refuse, *where(e), e["got"])
             if first := answered.get((e["request"], e["disk"])):
@@ -153,9 +162,10 @@ class Judge:
         if is_whole:
             self.must("D9 a feed gives causes first", all(self.has_given(c, ticks.get(c, 0), tick, scope) for c, tick in x.past.items()), node, t, x)
         ticks[x.clock] = x.tick
-        if x.n and not self.was_damaged(x.node, t):
-            line = self.model.asked.get(x.n, [None])[0]
-            self.must("D4 D11 D19 a change is as made", line and all(change[k] == v for k, v in line.items()), node, t, change)
+        if x.n:
+            line, tries = self.model.asked.get(x.n, (None, ()))
+            may_be_kept = not self.model.clocks_are_right and change["merge"] == "keep" and any(map(self.model.was_damaged, tries))
+            self.must("D4 D11 D19 a change is as made", line and all(change[k] == v or k == "merge" and may_be_kept for k, v in line.items()), node, t, change)
 
     def check_rests(self):
         for rest in self.of("rest"):

@@ -8,6 +8,7 @@ import bisect
 from collections import defaultdict
 from functools import cache
 
+from strict_rescopes import Rescopes
 from strict_scopes import includes
 
 NEVER = float("inf")
@@ -80,15 +81,16 @@ class Model:
         self.must = must
         self.requests = defaultdict(list)  # by request: the tries that were saved, or may have been
         self.polls = defaultdict(list)  # by disk: the newest maps that it gave
-        self.damaged, disks = {}, {}  # by disk: when it was first damaged, or given new ranges, which it fetches as after damage
+        self.damaged, disks = defaultdict(list), {}  # by disk: the damage that was done to it
+        self.rescopes = Rescopes(events)
         self.scopes = defaultdict(list)  # by replica: all that it was started with
         self.clocks_are_right = not any(e["kind"] == "clock" for e in events)
         for e in events:
             if e["kind"] == "start":
                 disks[e["node"]] = disk_of(e)
                 self.scopes[e["node"]] += [e["scope"]] * (e["scope"] not in self.scopes[e["node"]])
-            if e["kind"] in ("damaged", "rescoped"):
-                self.damaged.setdefault(disks[e["node"]], e["t1"])
+            if e["kind"] == "damaged":
+                self.damaged[disks[e["node"]]].append(e)
             if e["kind"] == "write" and e["status"] in (0, 200, 202, 500):
                 self.requests[e["request"]].append(e)
             if e["kind"] == "clocks" and e["status"] == 200 and not self.is_refilling(e):
@@ -99,7 +101,7 @@ class Model:
 
         self.tagged, self.numbered = {}, defaultdict(list)
         self.born = {}  # by clock: when it was first seen
-        self.place = defaultdict(dict)  # by disk and tag: the write's position in the feed
+        self.place = defaultdict(lambda: [{}])  # by disk: each write's position in the feed, for each store that it has filled
         self.hiders = defaultdict(set)  # by tag: the tags of values that were shown in the body while its value was a conflict
         self.acks = [(self.name(tag, line, e["t1"], tries), e) for tries in self.requests.values()
                      for e in tries if is_saved(e) for line, tag in zip(e["lines"], tags_of(e))]
@@ -118,9 +120,13 @@ class Model:
         for w in sorted([*self.tagged.values(), *untagged], key=lambda w: w.t0):
             self.on[w.key].append(w)
 
+    def was_damaged(self, e, *folders):
+        """Whether this disk had been damaged, in one of these folders if any are named. Damage may lie unseen for any time."""
+        return any(d["t1"] < e["t1"] and d["file"].startswith(folders or "") for d in self.damaged[disk_of(e)])
+
     def is_refilling(self, e):
-        """Whether its replica said `restoring` after damage. Its map may then lack writes that it held before."""
-        return e["state"] == "restoring" and self.damaged.get(disk_of(e), NEVER) < e["t1"]
+        """Whether its replica said `restoring` after damage to its log or store, or while it fetched new ranges. Its map may then lack writes that it held."""
+        return e["state"] == "restoring" and (self.was_damaged(e, "log", "store") or self.rescopes.may_await_any(e))
 
     def name(self, tag, line, t, tries=None):
         """Takes note that this write had this tag by time t."""
@@ -139,19 +145,25 @@ class Model:
         return w
 
     def note_blindness(self, w, tries):
-        scopes = self.scopes[w.node]
-        said_inside = tries and len(tries) == 1 and is_saved(tries[0]) and not tries[0]["outside"]
-        w.is_blind = not any(includes(scope, w.key) for scope in [e["scope"] for e in tries or ()] or scopes)
-        w.may_be_blind = w.is_blind or not said_inside and not all(includes(scope, w.key) for scope in scopes)
+        if not tries:
+            inside = [includes(scope, w.key) for scope in self.scopes[w.node]]
+            w.is_blind, w.may_be_blind = not any(inside), not all(inside)
+            return w
+        said_inside = len(tries) == 1 and is_saved(tries[0]) and not tries[0]["outside"]
+        w.is_blind = all(not includes(e["scope"], w.key) or self.rescopes.surely_awaits(e, w.key) for e in tries)
+        w.may_be_blind = w.is_blind or not said_inside and any(not includes(e["scope"], w.key) or self.rescopes.may_await(e, w.key) for e in tries)
         return w
 
     def name_changes(self, e):
-        order = self.place[disk_of(e)]
+        """After a change of scope, a feed begins again. It then gives writes that the train had held, and that the earlier feed had left out."""
+        orders = self.place[disk_of(e)]
         for t, _, kind, change in e["items"]:
-            if kind == "change":
+            if kind == "reset" and e["main"] and len(self.scopes[e["node"]]) > 1:
+                orders.append({})
+            elif kind == "change":
                 self.name(change["tag"], change, t)
                 if e["main"]:
-                    order.setdefault(change["tag"], len(order))
+                    orders[-1].setdefault(change["tag"], len(orders[-1]))
 
     def name_conflicts(self, e):
         for _, r in records(e):
@@ -184,7 +196,7 @@ class Model:
             return True
         first = self.ticks[other].get(1)
         is_removals = first and not first.t0
-        return is_removals and any(order.get(first.tag, NEVER) < order.get(f"{clock}:1", -1) for order in self.place.values())
+        return is_removals and any(order.get(first.tag, NEVER) < order.get(f"{clock}:1", -1) for orders in self.place.values() for order in orders)
 
     def may_hold(self, disk, w, t):
         if w.t0 > t:
@@ -195,10 +207,10 @@ class Model:
 
     def may_follow(self, x, v):
         """False only if x's replica surely lacked v when it saved x."""
-        order = self.place.get(x.disk, {})
         if x.node == v.node:  # a restoring replica may park its own writes, and its map then leaves them out
             return not has(v.past, x) and v.t0 < x.t1
-        return not has(v.past, x) and self.may_hold(x.disk, v, x.t1) and order.get(v.tag, -1) < order.get(x.tag, NEVER)
+        orders = self.place.get(x.disk, ())
+        return not has(v.past, x) and self.may_hold(x.disk, v, x.t1) and all(order.get(v.tag, -1) < order.get(x.tag, NEVER) for order in orders)
 
     def before(self, x):
         """The writes to its record that began before it was saved, latest first."""

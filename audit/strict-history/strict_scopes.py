@@ -19,6 +19,19 @@ def includes(scope, key):
     return scope is None or collection.startswith("_")
 
 
+def edges_of(scope):
+    """The first key of each range, and the first one after it. If one scope has more than another, it has more at an edge of one of them."""
+    for name, _, ids in (text.partition("/") for text in scope):
+        first, _, last = ids.partition("..")
+        yield name, first
+        if last := last or first:
+            yield name, last[:-1] + chr(ord(last[-1]) + 1)
+
+
+def ranges_of_status(e):
+    return e["got"]["scope"]["held"], e["got"]["scope"]["wanted"]
+
+
 def ranges_in(header):
     return [urllib.parse.unquote(text.strip()) for text in header.split(",") if text.strip()]
 
@@ -42,21 +55,18 @@ def is_beyond(e, scope):
 class ScopeRules:
     def __init__(self, judge):
         self.judge, self.must = judge, judge.must
-        self.changes, self.rests = judge.of("rescoped"), [e["t1"] for e in judge.of("rest")]
+        self.changes = judge.model.rescopes
 
     def may_await_ranges(self, e):
-        """Whether this is a 503 from a train that has been given new ranges since the fleet last rested.
-
-        It is for those ranges, or for any request that needs a record while the train replaces its store."""
-        rested = max((t for t in self.rests if t < e["t0"]), default=0)
-        earlier = [c["was"] for c in self.changes if c["node"] == e["node"] and rested < c["t1"] < e["t1"]]
-        is_of_many = e["kind"] != "write" and "id" not in e
-        if e["status"] != 503 or not earlier:
+        """Whether this is a 503 that the manual allows while a train fetches the ranges that were added."""
+        if e["status"] != 503 or not self.changes.may_await_any(e):
             return False
-        if e["state"] == "restoring":
-            kept = lambda line: all(includes(scope, key_of(line)) for scope in [e["scope"], *earlier])
-            return e["kind"] != "write" or any(needs_record(e, line) or line["merge"] == "keep" and not kept(line) for line in e["lines"])
-        return "scope" in str(e["got"]) and any(is_of_many or is_beyond(e, scope) for scope in earlier)
+        is_restoring = e["state"] == "restoring"
+        if e["kind"] == "write":
+            awaited = [line for line in e["lines"] if self.changes.may_await(e, key_of(line))]
+            unkept = awaited + [line for line in e["lines"] if not includes(e["scope"], key_of(line))]
+            return any(needs_record(e, line) for line in awaited) or is_restoring and ("cond" in e or any(line["merge"] == "keep" for line in unkept))
+        return is_restoring or (self.changes.may_await(e, (e["c"], e["id"])) if "id" in e else self.changes.may_await_any(e, e.get("c")))
 
     def excuses(self, e):
         return e["status"] == 421 and is_beyond(e, e["scope"]) or self.may_await_ranges(e)
@@ -84,9 +94,19 @@ class ScopeRules:
             may_fail_first = judge.may_lack_data(e) or e["kind"] == "write" and self.may_await_ranges(e) or e["kind"] == "write" and (judge.may_lack_key(e) or judge.may_lack_room(e))
             self.must("D93 what needs an outside record gets 421", e["status"] == 421 or may_fail_first or e.get("wait") and e["status"] == 503, *where)
         elif e["kind"] == "write" and e["status"] in (200, 202) and not is_retry:
-            is_outside = not all(includes(e["scope"], key_of(line)) for line in e["lines"])
-            may_be_fetching = any(c["node"] == e["node"] and c["t1"] < e["t1"] for c in self.changes)
-            self.must("D94 a write outside the scope says so", e["outside"] == is_outside or may_be_fetching and not is_outside, *where)
+            keys = [key_of(line) for line in e["lines"]]
+            is_outside = any(not includes(e["scope"], key) or self.changes.surely_awaits(e, key) for key in keys)
+            may_be_fetching = any(self.changes.may_await(e, key) for key in keys)
+            self.must("D94 a write outside the scope says so", e["outside"] == is_outside or may_be_fetching and e["outside"], *where)
+        if e["kind"] == "status" and e["status"] == 200:
+            self.check_status(e, where)
         if "seen" in e:
             strays = [key for key in e["seen"] if not includes(e["scope"], key)]
             self.must("D93 no answer has a record from outside", not strays, *where, strays[:3])
+
+    def check_status(self, e, where):
+        held, wanted = ranges_of_status(e)
+        self.must("D95 a train is not current until it holds its ranges", held == wanted or e["got"]["state"] != "current", *where, held)
+        lost = [key for key in [*edges_of(held), *edges_of(e["scope"])]
+                if includes(e["scope"], key) and not includes(held, key) and not self.changes.may_await(e, key)]
+        self.must("D95 a train holds the ranges that it kept", not lost, *where, lost)

@@ -135,6 +135,26 @@ def erase_own_conflict(h):
     after.get(here, body={"a": last["value"]})
 
 
+def damage(h, file, answer):
+    """After the last round, a depot has a new disk. A file of it is damaged, and it gives this answer."""
+    depot, after = finals(h)[0] | dict(disk=99), Epilogue(h)
+    after.add(depot, kind="start")
+    after.add(depot, kind="damaged", file=file)
+    after.add(depot, request=-1, **answer)
+
+
+def refuse_a_read_long_after_damage(h):
+    damage(h, "store/1.sst", refusal("get", "k", id="zz"))
+
+
+def blame_a_sound_store(h):
+    damage(h, "log/1.log", refusal("get", "k", id="zz", got="This needs a part of the store that is damaged."))
+
+
+def refuse_a_blind_write(h):
+    damage(h, "store/1.sst", refusal("write", "k", "restoring") | write_of("k"))
+
+
 # Scopes
 
 def deny_an_outside_record(h):
@@ -184,6 +204,64 @@ def erase_an_unseen_value(h):
     after.get(depot, body={"a": blind["value"]})
 
 
+def widen(h, *answers):
+    """After the last round, a train with m and t is given u too. It gives these answers, of which None is a status that holds it all."""
+    train, after = finals(h, scoped=True)[0], Epilogue(h)
+    status = next(e for e in answered(h, "status")[::-1] if e["node"] == train["node"])
+    for scope, answers in (["m", "t"], [None]), (["m", "t", "u"], answers):
+        after.add(train := train | dict(scope=scope), kind="start")
+        after.add(train, kind="rescoped", was=["m", "t"])
+        said = dict(kind="status", got=status["got"] | dict(scope=dict(held=scope, wanted=scope)))
+        for answer in answers:
+            after.add(train, life=-1, request=-after.t, **answer or said)
+
+
+def refusal(kind, c, state="offline", **more):
+    return dict(kind=kind, c=c, status=503, state=state, got="It has yet to fetch that part of its new scope.") | more
+
+
+def write_of(c, op="put", merge="keep"):
+    return dict(lines=[dict(op=op, collection=c, id="zz", merge=merge)])
+
+
+def said_outside(h, c, outside=True):
+    return write_of(c) | dict(kind="write", outside=outside, got={"tag": next(made_up((finals(h, scoped=True)[0], 1)))["tag"]})
+
+
+def refuse_a_range_that_is_held(h):
+    widen(h, None, refusal("get", "u", id="zz"))
+
+
+def restore_once_the_change_is_over(h):
+    widen(h, None, refusal("get", "t", "restoring", id="zz"))
+
+
+def refuse_a_scan_of_a_kept_range(h):
+    widen(h, refusal("scan", "t"))
+
+
+def refuse_a_delete_in_a_kept_range(h):
+    widen(h, refusal("write", "t", "restoring") | write_of("t", "delete"))
+
+
+def refuse_a_latest_write_to_a_new_range(h):
+    widen(h, refusal("write", "u", "restoring") | write_of("u", merge="latest"))
+
+
+def call_a_kept_range_outside(h):
+    widen(h, said_outside(h, "t"))
+
+
+def call_a_fetched_range_outside(h):
+    widen(h, None, said_outside(h, "u"))
+
+
+def await_as_the_manual_says(h):
+    """The control: none of these is wrong."""
+    widen(h, refusal("get", "u", id="zz"), refusal("scan", "u"), said_outside(h, "u"), refusal("get", "t", "restoring", id="zz"),
+          refusal("write", "u", "restoring") | write_of("u"), None)
+
+
 # Counters and sets
 
 def add_to_a_counter(h, times):
@@ -225,6 +303,10 @@ def pull_a_later_addition(h):
     change_after_the_end(h, dict(removes=[SET, 1]), dict(adds=[SET, 1]), dict(body={SET: []}))
 
 
+def show_an_increment_as_a_conflict(h):
+    change_after_the_end(h, dict(removes=["c0", "*"]), dict(removes=["c0", "*"]), dict(body={"c0": 0}, conflicts={"c0": [dict(value=4, tag="x:0:1")]}))
+
+
 # Files
 
 def serve_a_wrong_byte(h):
@@ -244,23 +326,35 @@ def reclaim_too_early(h):
     answered(h, "file")[0].update(status=410, got="")
 
 
-SPOILERS = {  # each with words from the rule that must catch it
+def give_up_at_once(h):
+    e = next(e for e in answered(h, "file") if e["t1"] - e["t0"] < 0.5 and e["c"] == "f" and e["state"] == "current" and not e["scope"])
+    e.update(status=503, got="", retry="1", whole=False)
+
+
+SPOILERS = {  # each with words from the rule that must catch it, or None for a control that nothing may catch
     lose_everywhere: "kept", lose_a_record: "stays", lose_an_update: "stays", erase_own_conflict: "shown stays",
     revive_at_rest: "is gone", revive_once: "is gone", skip_in_a_feed: "feed is in order", repeat_in_a_feed: "feed is in order",
     save_twice: "saved once on a disk", save_twice_on_a_new_disk: "saved once across disks",
     refuse_with_room: "write is taken", refuse_what_is_saved: "was written there",
+    refuse_a_read_long_after_damage: "read is served", blame_a_sound_store: "read is served", refuse_a_blind_write: "write is taken",
 }
 FEATURES_SPOILERS = {
     "scopes": {
         deny_an_outside_record: "gets 421", answer_beyond_the_scope: "gets 421", take_an_outside_delete: "gets 421",
         refuse_an_inside_write: "write is taken", hide_that_it_was_outside: "says so", keep_an_outside_record: "from outside",
         filter_too_much: "holds its ranges", skip_in_a_scoped_feed: "feed is in order", erase_an_unseen_value: "shown stays",
+        refuse_a_range_that_is_held: "read is served", restore_once_the_change_is_over: "read is served", refuse_a_scan_of_a_kept_range: "read is served",
+        refuse_a_delete_in_a_kept_range: "write is taken", refuse_a_latest_write_to_a_new_range: "write is taken",
+        call_a_kept_range_outside: "says so", call_a_fetched_range_outside: "says so", await_as_the_manual_says: None,
     },
     "counters": {
         lose_an_increment: "counts until", count_twice: "counts once", pull_a_later_addition: "counts until",
-        survive_a_reset: "cancelled change is gone", survive_a_pull: "cancelled change is gone",
+        survive_a_reset: "cancelled change is gone", survive_a_pull: "cancelled change is gone", show_an_increment_as_a_conflict: "do not conflict",
     },
-    "files": {serve_a_wrong_byte: "wrong byte", serve_a_cut_upload: "neither cut", lose_every_file: "file is kept", reclaim_too_early: "file is served"},
+    "files": {
+        serve_a_wrong_byte: "wrong byte", serve_a_cut_upload: "neither cut", lose_every_file: "file is kept",
+        reclaim_too_early: "file is served", give_up_at_once: "file is served",
+    },
 }
 
 
@@ -273,7 +367,7 @@ def spoil(text, features):
         spoiler(h := json.loads(text))
         caught = list(Judge(h).broken)
         print(spoiler.__name__, caught, flush=True)
-        if rule not in str(caught):
+        if rule not in str(caught) if rule else caught:
             missed.append(spoiler.__name__)
     print(f"FAIL: the judge missed {missed}" if missed else f"PASS: the judge caught all {len(spoilers)} falsifications")
     return not missed

@@ -60,7 +60,7 @@ Another model read the excuses that `audit/strict-history` gained, and the simul
 |---|---|
 | 421 outside a scope, 503 while `restoring`, and 507 on a full disk | They match the manual. |
 | A TypeScript test waits until its new train is `current` (c23baa0b). | Its assertions are unchanged, and it avoids a documented 503. |
-| `may_await_ranges` | **Wider than the manual, and not yet narrowed.** It excuses a 503 until the fleet's next rest, even once the train holds its ranges. |
-| `may_be_fetching` | **Wider than the manual, and not yet narrowed.** After one change of scope, any write within it may answer `outside` for the rest of the run. |
+| `may_await_ranges` | **Wider than the manual,** and [narrowed since](since-42294490.md). It excuses a 503 until the fleet's next rest, even once the train holds its ranges. |
+| `may_be_fetching` | **Wider than the manual,** and [narrowed since](since-42294490.md). After one change of scope, any write within it may answer `outside` for the rest of the run. |
 | `Model.damaged` | It counts a disk whose scope has changed as damaged for good. What that excuses was not traced. |
 | `StateAudit` excuses stragglers' writes. | It did not ask whether the fleet was large, as the manual does. It now does. |
