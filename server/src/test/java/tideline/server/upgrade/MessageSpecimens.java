@@ -162,6 +162,7 @@ final class MessageSpecimens {
             new StateMessage.DepotsSought(List.of("depot-2")),
             new StateMessage.DepotFound("depot-2"),
             new ParcelMessage.Stranded(true),
+            new CreditMessage.ClientWaits(),
             new ExtensionMessage(1, new byte[] {2}));
 
     private MessageSpecimens() {}

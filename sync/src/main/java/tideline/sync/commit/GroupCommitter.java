@@ -39,9 +39,6 @@ public final class GroupCommitter {
     private static final long MAX_REMOTE_BYTES = 1 << 20;
     private static final long RETRY_MILLIS = 500;
 
-    /** A depot's trains send hundreds of tiny blocks a second. One stream alone sends less often, and never waits. */
-    private static final long GATHER_MILLIS = 25;
-
     private record BlindDelivery(RemoteBatch batch, Removals removals) {}
 
     private sealed interface Attempt {}
@@ -75,6 +72,7 @@ public final class GroupCommitter {
     private final OutboxWriter outbox;
     private final LostWrites lost;
     private final ShareWait shareWait;
+    private final GatherTimer gatherTimer;
     private final Deque<ClientRequest> requests = new ArrayDeque<>();
     private final Deque<RemoteBatch> deliveries = new ArrayDeque<>();
     private final Deque<BlindDelivery> blindDeliveries = new ArrayDeque<>();
@@ -90,8 +88,6 @@ public final class GroupCommitter {
     private boolean deliveriesHeld;
     private boolean diskFull;
     private boolean measuringRoom;
-    private boolean wakeIsScheduled;
-    private long gatherUntilMillis;
     private long roomWhenFullBytes;
     private long retryDeliveriesMillis = Long.MIN_VALUE;
 
@@ -112,7 +108,7 @@ public final class GroupCommitter {
         this.applier = applier;
         share = new Share(env);
         this.shareWait = new ShareWait(env, room, deliveries, this::commitNext);
-        this.gatherUntilMillis = env.nowMillis();
+        this.gatherTimer = new GatherTimer(env, this::commitNext);
         this.confirmations = confirmations;
         this.parked = parked;
         this.room = room;
@@ -135,6 +131,12 @@ public final class GroupCommitter {
 
     public void deliver(RemoteBatch batch) {
         shareWait.queueFor(batch).add(batch);
+        commitNext();
+    }
+
+    /** A client of the peer is waiting for what this stream has delivered. */
+    public void hurry(RemoteBatch.Origin stream) {
+        gatherTimer.hurry(stream);
         commitNext();
     }
 
@@ -232,8 +234,7 @@ public final class GroupCommitter {
         committing = true;
         logging = slice;
         if (!slice.isEmpty()) {
-            long bytes = slice.stream().mapToLong(RemoteBatch::sizeBytes).sum();
-            gatherUntilMillis = env.nowMillis() + env.tuning().restMillisAfter(bytes, GATHER_MILLIS);
+            gatherTimer.restart(slice.stream().mapToLong(RemoteBatch::sizeBytes).sum());
         }
         LogWriter.Moment now = now();
         boolean mayBorrow = group.isEmpty() && isFullBesidePeerDepot();
@@ -454,21 +455,14 @@ public final class GroupCommitter {
 
     /** Whether live blocks should wait for others to share their fsync. If so, this comes back for them. */
     private boolean isGathering() {
-        long leftMillis = gatherUntilMillis - env.nowMillis();
-        if (leftMillis <= 0
+        if (!gatherTimer.isRunning()
                 || deliveries.isEmpty()
                 || deliveries.getLast().backlog()
                 || deliveries.getFirst().backlog()
                 || fillsASlice()) {
             return false;
         }
-        if (!wakeIsScheduled) {
-            wakeIsScheduled = true;
-            env.loop().schedule(leftMillis, () -> {
-                wakeIsScheduled = false;
-                commitNext();
-            });
-        }
+        gatherTimer.commitWhenOver();
         return true;
     }
 

@@ -4,6 +4,7 @@ import static tideline.sync.commit.IdempotencyRecordFrames.framed;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SequencedSet;
@@ -236,6 +237,7 @@ public final class IdempotencyRecordFile {
             disk.delete(RETURNED);
             disk.syncFolder();
         }
+        long usedEnd = hasUnkept ? Long.MAX_VALUE : kept.offset();
         hasUnkept = true;
         added = idempotencyRecords.isEmpty() ? List.of() : List.of(Frame.of(idempotencyRecords));
         byte[] bytes = framed(added);
@@ -245,8 +247,8 @@ public final class IdempotencyRecordFile {
                 1 - kept.tailFile());
         try (Disk.File file = disk.open(NEWER);
                 Disk.File tail = disk.open(TAILS.get(written.tailFile()))) {
-            overwriteFrom(kept.offset(), file, bytes);
-            overwriteFrom(0, tail, framed(written.tail()));
+            overwriteFrom(kept.offset(), file, bytes, usedEnd);
+            overwriteFrom(0, tail, framed(written.tail()), Long.MAX_VALUE);
             file.syncWith(tail);
         }
         if (kept.offset() == 0) {
@@ -305,11 +307,18 @@ public final class IdempotencyRecordFile {
         return new End(offset, List.copyOf(frames.subList(first, frames.size())), tailFile);
     }
 
-    private static void overwriteFrom(long offset, Disk.File file, byte[] bytes) {
-        file.write(offset, bytes);
-        if (file.size() > offset + bytes.length) {
-            file.truncate(offset + bytes.length);
-        }
+    /**
+     * Erases the file from an offset on, and writes there. Zeros fill the last sector, since a sync that changes a file's
+     * size must also commit the file system's journal.
+     *
+     * @param usedEnd only zeros lie beyond this
+     */
+    private void overwriteFrom(long offset, Disk.File file, byte[] bytes, long usedEnd) {
+        long end = offset + bytes.length;
+        long zerosEnd = end > file.size()
+                ? Math.ceilDiv(end, disk.sectorBytes()) * disk.sectorBytes()
+                : Math.min(usedEnd, file.size());
+        file.write(offset, Arrays.copyOf(bytes, (int) (Math.max(end, zerosEnd) - offset)));
     }
 
     private static IdempotencyRecordFrames readEarlier(Disk disk) {

@@ -26,6 +26,7 @@ import tideline.sync.retention.LogMaintenance;
 import tideline.sync.stream.EtaEstimator;
 import tideline.sync.stream.StreamSender;
 import tideline.sync.stream.TransferNeed;
+import tideline.sync.wire.CreditMessage.ClientWaits;
 import tideline.sync.wire.Message.Writes;
 import tideline.sync.wire.ParcelMessage.Unsettled;
 
@@ -81,6 +82,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     private final EtaEstimator eta;
     private final ReadSize readSize;
     private final SlicePace slicePace;
+    private final Runnable stopWatchingClients;
     private Phase phase = Phase.READY;
 
     // Positions in the log. Once a message has gone, confirmedThrough <= reportedThrough <= position <= the log's end.
@@ -105,6 +107,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     private long restUntilMillis = Long.MIN_VALUE;
     private boolean hasBeenLive;
+
+    /** Whether the last message had writes of this replica's, and the peer has not been asked to hurry with it. */
+    private boolean mayHurryPeer;
 
     /** Whether the last read found only what the peer has. That takes none of the link, so the next waits for no turn. */
     private boolean isSkipping;
@@ -150,6 +155,8 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         if (followsBroadcast) {
             broadcast.follow(this);
         }
+        // A depot's trains are too many to look at for each write, and their broadcast rests only under load.
+        stopWatchingClients = followsBroadcast ? () -> {} : env.waitingClients().watch(this::pump);
         renewLease();
     }
 
@@ -196,6 +203,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     @Override
     public void pump() {
+        hurryPeerIfAwaited();
         // Slices take a while to make, so the next are made while the link is still carrying the last.
         boolean makesAhead = slices != null && madeAhead == null && heldBack == null && window.hasRoom();
         if (phase != Phase.READY || !(hasRoom() || makesAhead) || custody.isStreamPaused()) {
@@ -268,6 +276,9 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         eta.note(env.nowMillis(), missingWrites());
         renewLease();
         pump();
+        if (!followsBroadcast) {
+            env.waitingClients().wake();
+        }
     }
 
     @Override
@@ -327,6 +338,7 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
     @Override
     public void close() {
         phase = Phase.CLOSED;
+        stopWatchingClients.run();
         leaveQueue(true);
         if (slices != null) {
             slices.close();
@@ -342,8 +354,23 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
 
     private boolean isResting(long end) {
         return slices == null
-                ? !isBacklog(end) && env.nowMillis() < restUntilMillis
+                ? !isBacklog(end) && env.nowMillis() < restUntilMillis && !isAwaited()
                 : slicePace.isResting(isBacklog(end), position < announcedEnd && announcedEnd <= end);
+    }
+
+    /** Only with nothing in flight, so that waiting clients add at most one message to each round trip. */
+    private boolean isAwaited() {
+        return window.isEmpty() && env.waitingClients().waitFrom(position);
+    }
+
+    private void hurryPeerIfAwaited() {
+        if (mayHurryPeer
+                && phase != Phase.CLOSED
+                && !window.isEmpty()
+                && env.waitingClients().waitFrom(confirmedThrough)) {
+            mayHurryPeer = false;
+            peer.send(new ClientWaits());
+        }
     }
 
     private double sentBytesPerWrite(long from) {
@@ -552,5 +579,10 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         confirmations.noteSent(peer, ownWrites);
         env.counters().writesSent += writes;
         peer.send(new Writes(stream(), position, backlog, bytes));
+        mayHurryPeer = !ownWrites.isEmpty()
+                && !backlog
+                && isLoggedByPeer
+                && !followsBroadcast
+                && peer.version() > ProtocolVersions.OLDEST;
     }
 }

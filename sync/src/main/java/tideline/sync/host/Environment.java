@@ -38,6 +38,7 @@ public record Environment(
         FleetTime fleetTime,
         LastContext lastContext,
         StoreHealth storeHealth,
+        WaitingClients waitingClients,
         Runnable onChange,
         long logOffsetMillis) {
     public Environment(ReplicaSettings settings, Host host, Storage storage, Runnable onChange) {
@@ -62,6 +63,7 @@ public record Environment(
                 new FleetTime(host.loop()),
                 new LastContext(),
                 new StoreHealth(host.loop()),
+                new WaitingClients(),
                 onChange,
                 storage.log().resumeMillis(host.loop().wallMillis())
                         - host.loop().nowMillis());

@@ -2,6 +2,7 @@ package tideline.sync.link;
 
 import tideline.sync.host.Environment;
 import tideline.sync.stream.UnloggedBytes;
+import tideline.sync.wire.CreditMessage.ClientWaits;
 import tideline.sync.wire.CreditMessage.Credit;
 
 /** Tells a train its share of a depot's memory for uploads, so that hundreds can upload at once and none is dropped. */
@@ -20,6 +21,7 @@ public final class CreditExchange implements LinkFeature {
     @Override
     public void register(MessageRoutes routes) {
         routes.add(Credit.class, credit -> session.outbound().limitUnconfirmedBytes(credit.bytes()));
+        routes.add(ClientWaits.class, _ -> session.inbound().hurry());
     }
 
     @Override

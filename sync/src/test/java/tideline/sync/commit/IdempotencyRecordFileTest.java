@@ -7,11 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.Tag;
@@ -65,6 +68,20 @@ class IdempotencyRecordFileTest {
     }
 
     @Test
+    void fewCommitsChangeTheSizeOfAFileThatTheySync() {
+        begin();
+        Set<List<Long>> sizes = new HashSet<>();
+        for (int i = 0; i < 100; i++) {
+            commit(1, true);
+            sizes.add(Stream.of("receipts", "receipts-tail-0", "receipts-tail-1")
+                    .map(disk::sizeOf)
+                    .toList());
+        }
+        assertTrue(sizes.size() < 20, sizes::toString);
+        requireTrue("");
+    }
+
+    @Test
     void aWriteThatFailsCostsNoEarlierIdempotencyRecord() {
         begin();
         commit(20, true);
@@ -80,7 +97,7 @@ class IdempotencyRecordFileTest {
         begin();
         commit(1, true);
         disk.refuseReadsAt("receipts", 0);
-        while (disk.sizeOf("receipts") < SECTOR_BYTES) {
+        while (disk.sizeOf("receipts-mirror") < SECTOR_BYTES) {
             commit(1, true);
         }
         for (int i = 0; i < 40; i++) {
@@ -106,9 +123,9 @@ class IdempotencyRecordFileTest {
     void aIdempotencyRecordThatOnlyTheMirrorHasKeepsItsPlaceAlsoIfTheMirrorEndsWithIt() {
         begin();
         commit(1, true);
-        long secondOffset = disk.sizeOf("receipts");
+        long secondOffset = disk.sizeOf("receipts-mirror");
         commit(1, true);
-        long thirdOffset = disk.sizeOf("receipts");
+        long thirdOffset = disk.sizeOf("receipts-mirror");
         for (int i = 0; i < 40; i++) {
             commit(1, true);
         }

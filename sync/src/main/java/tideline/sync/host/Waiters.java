@@ -1,4 +1,4 @@
-package tideline.sync.commit;
+package tideline.sync.host;
 
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +20,10 @@ public final class Waiters {
             waiters.add(waiter);
         }
         return () -> waiters.remove(waiter);
+    }
+
+    public boolean isEmpty() {
+        return waiters.isEmpty();
     }
 
     public void wake() {
