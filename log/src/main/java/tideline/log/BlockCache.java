@@ -38,13 +38,13 @@ final class BlockCache {
         if (block.bytes().length < segmentBytes / LARGE_TO_A_SEGMENT) {
             return;
         }
-        idleRounds = 0;
         if (readOnce.add(start)) {
             if (readOnce.size() > MOST_READ_ONCE) {
                 readOnce.removeFirst();
             }
             return;
         }
+        idleRounds = 0;
         cache.put(start, new Kept(new SoftReference<>(block), TailCache.memoryOf(block)));
     }
 

@@ -47,6 +47,7 @@ import tideline.sync.host.DiskRoom;
  * restore-unfinished   empty; only while a backup is being restored here, or if that was cut short
  * log/  outbox/  store/  files/
  * indexes/             only if there are any; derived from the store, so it may be deleted while the replica is stopped
+ * range-index/         only on a depot with scoped trains; derived from the log, so it may be deleted at any time
  * damage-found         only after damage: when a start last found some
  * salvage/             only after damage: what was set aside
  * </pre>
@@ -224,6 +225,10 @@ public final class DataFolder implements Closeable {
 
     DiskReserve reserve() {
         return new DiskReserve(path);
+    }
+
+    public Path rangeIndex() {
+        return path.resolve("range-index");
     }
 
     Path indexes() {

@@ -148,7 +148,8 @@ record StoredReplica(Replica replica, Storage storage, RocksStore store, Lineage
             }
             Outbox outbox = opened.add(Outbox.open(
                     new FileDisk(folder.outbox()), lineage, log.limits().segmentBytes()));
-            var storage = new Storage(disk, lineage, log, outbox, store, quarantine.logs());
+            var storage = new Storage(
+                    disk, lineage, log, outbox, store, quarantine.logs(), FileDisk.optional(folder.rangeIndex()));
             ScopeChange scope = ScopeChange.narrow(config, folder, storage, store);
             var stored = new StoredReplica(
                     Replica.open(settingsFor(config, folder), host, storage), storage, store, lineageCopy, scope);

@@ -5,6 +5,9 @@ package tideline.base.budget;
  * the shares stop growing in this order, the most easily spared first. See {@link DiskBudget} for when it is full.
  */
 public enum DiskShare {
+    /** The index of a depot's recent log by key. Twenty minutes of a whole fleet take 400 MB. */
+    RANGE_INDEX(5, 4L << 30, 1 << 30),
+
     /** Their pages, and the copies of recent flushes. */
     PREPARED_SNAPSHOTS(25, 9L << 30, 1 << 30),
 

@@ -43,6 +43,7 @@ public final class FileDisk implements Disk {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private final Path folder;
+    private final boolean isOptional;
     private final AtomicLong pausesLeft = new AtomicLong(PATIENCE.dividedBy(PAUSE));
 
     private interface Io<T> {
@@ -51,12 +52,25 @@ public final class FileDisk implements Disk {
 
     /** Creates the folder if it is not there, durably. */
     public FileDisk(Path folder) {
-        this.folder = folder.toAbsolutePath();
+        this(folder, false);
         createDurably(this.folder);
+    }
+
+    private FileDisk(Path folder, boolean isOptional) {
+        this.folder = folder.toAbsolutePath();
+        this.isOptional = isOptional;
+    }
+
+    /** A folder that is created only when a file is, and that counts as empty while it is not there. */
+    public static FileDisk optional(Path folder) {
+        return new FileDisk(folder, true);
     }
 
     @Override
     public File open(String name) {
+        if (isOptional) {
+            createDurably(folder);
+        }
         return attempt(() -> new RealFile(FileChannel.open(folder.resolve(name), CREATE, READ, WRITE)));
     }
 
@@ -87,6 +101,9 @@ public final class FileDisk implements Disk {
 
     @Override
     public List<String> list() {
+        if (isOptional && Files.notExists(folder)) {
+            return List.of();
+        }
         return attempt(() -> {
             try (Stream<Path> files = Files.list(folder)) {
                 return files.map(file -> file.getFileName().toString()).sorted().toList();

@@ -48,7 +48,8 @@ public final class OutageFolders {
      *
      * @param preload whether every asset exists before the history begins
      */
-    public void make(List<Path> depots, boolean preload) throws IOException, InterruptedException {
+    public void make(List<Path> depots, boolean preload, boolean hasScopedTrains)
+            throws IOException, InterruptedException {
         Path first = depots.getFirst();
         Path template = first.resolveSibling("template");
         try (PreparedFolder depot = new PreparedFolder(first, nameOf(first), new Lineage());
@@ -62,6 +63,9 @@ public final class OutageFolders {
             depot.settle();
         }
         FileTrees.delete(template);
+        if (hasScopedTrains) {
+            PreparedFolder.indexByKey(first);
+        }
         for (Path other : depots.subList(1, depots.size())) {
             PreparedFolder.copy(first, other, nameOf(other));
         }

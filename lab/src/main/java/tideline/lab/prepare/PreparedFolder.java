@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import tideline.base.budget.HeapShare;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
@@ -26,6 +27,8 @@ import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
 import tideline.store.api.SnapshotRequest;
 import tideline.store.api.Store;
+import tideline.sync.model.SyncTuning;
+import tideline.sync.slice.RangeIndex;
 import tideline.sync.wire.Membership;
 
 /**
@@ -35,6 +38,7 @@ import tideline.sync.wire.Membership;
 public final class PreparedFolder implements AutoCloseable {
     public static final Membership MEMBERSHIP = new Membership(Membership.Stage.COMMITTED, null, List.of(1L));
 
+    private static final String RANGE_INDEX = "range-index";
     private static final LogLimits KEEP_ALL = LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE);
 
     private final Path path;
@@ -154,7 +158,24 @@ public final class PreparedFolder implements AutoCloseable {
                 source.resolve("log"),
                 target.resolve("log"),
                 file -> file.toString().endsWith(".log") && !file.equals(open));
+        if (Files.exists(source.resolve(RANGE_INDEX))) {
+            share(source.resolve(RANGE_INDEX), Files.createDirectories(target.resolve(RANGE_INDEX)), _ -> true);
+        }
         share(source.resolve("store"), target.resolve("store"), PreparedFolder::isImmutableInStore);
+    }
+
+    /** Gives a closed folder the index of its recent log that a depot with scoped trains would have made as it ran. */
+    public static void indexByKey(Path folder) {
+        SyncTuning tuning = SyncTuning.DEFAULT;
+        try (Log log = Log.open(new FileDisk(folder.resolve("log")), new Lineage(), KEEP_ALL)) {
+            var index = new RangeIndex(new FileDisk(folder.resolve(RANGE_INDEX)), log, tuning, HeapShare.heapBytes());
+            long next = log.checkpointBefore(
+                            log.extent().end() - tuning.longGap().writes())
+                    .position();
+            while (index.isDueAt(next)) {
+                next = index.addAt(next);
+            }
+        }
     }
 
     /** Leaves a folder with only a scope's records, as if it had never held others. Its log must be empty. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
 import tideline.clock.Stamps;
+import tideline.clock.TickRanges;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Op;
@@ -71,7 +72,12 @@ final class BlockBuilder {
         this((int) Math.min(writesLeft, Block.MAX_WRITES), RowTags.Builder::new);
     }
 
-    BlockBuilder(int capacity, IntFunction<Tags> tagsOfCapacity) {
+    /** For a sparse block, all of whose rows lie within these ranges. */
+    BlockBuilder(int capacity, TickRanges ranges) {
+        this(capacity, _ -> new SparseTags(ranges, capacity));
+    }
+
+    private BlockBuilder(int capacity, IntFunction<Tags> tagsOfCapacity) {
         tags = tagsOfCapacity.apply(capacity);
         stamps = new long[capacity];
         shapeIndexes = new int[capacity];
@@ -110,12 +116,17 @@ final class BlockBuilder {
 
     @SuppressWarnings("ReferenceEquality")
     boolean offer(DecodedBlock decoded, int row) {
-        if (!makeRoom(decoded.rawBytes(row))) {
-            return false;
-        }
         if (decoded != source) {
             source = decoded;
             shapeNumbers = new int[decoded.shapes().size()];
+        }
+        return offer(decoded, row, shapeNumbers);
+    }
+
+    /** @param shapeNumbers for rows of several batches in turn, each batch's own. At first all are 0 */
+    boolean offer(DecodedBlock decoded, int row, int[] shapeNumbers) {
+        if (!makeRoom(decoded.rawBytes(row))) {
+            return false;
         }
         int shape = decoded.shapeIndex(row);
         if (shapeNumbers[shape] == 0) {
@@ -144,6 +155,12 @@ final class BlockBuilder {
                 new ReplacedLists(firstReplaced, replaced.toArray(Replaced[]::new)),
                 text,
                 offsets);
+    }
+
+    DecodedBlock buildSparse() {
+        return build(_ -> {
+            throw new IllegalStateException("the ranges have the openings");
+        });
     }
 
     private boolean makeRoom(long moreRawBytes) {

@@ -18,7 +18,7 @@ public final class Excerpt {
     private final long highestStamp;
     private final long rawBytes;
 
-    private Excerpt(DecodedBlock rows, long highestStamp) {
+    Excerpt(DecodedBlock rows, long highestStamp) {
         this.rows = rows;
         this.highestStamp = highestStamp;
         this.rawBytes = rows.rawBytes();
@@ -32,14 +32,14 @@ public final class Excerpt {
      * @param highestStamp the source's
      */
     public static @Nullable Excerpt of(DecodedBlock source, int[] chosen, TickRanges ranges, long highestStamp) {
-        int[] wanted = ranges.equals(source.tags.ranges) ? chosen : within(ranges, source, chosen);
-        var builder = new BlockBuilder(wanted.length, capacity -> new SparseTags(ranges, capacity));
+        int[] wanted = within(ranges, source, chosen);
+        var builder = new BlockBuilder(wanted.length, ranges);
         for (int row : wanted) {
             if (!builder.offer(source, row)) {
                 return null;
             }
         }
-        return new Excerpt(build(builder), highestStamp);
+        return new Excerpt(builder.buildSparse(), highestStamp);
     }
 
     /** Packs the excerpts of consecutive blocks into as few sparse blocks as hold them. */
@@ -53,8 +53,18 @@ public final class Excerpt {
 
     /** By their sizes alone. */
     public static boolean mayFitOneBlock(List<Excerpt> excerpts) {
-        return excerpts.stream().mapToLong(Excerpt::rowCount).sum() <= Block.MAX_WRITES
-                && excerpts.stream().mapToLong(Excerpt::rawBytes).sum() <= BlockBuilder.FULL_RAW_BYTES;
+        return mayFitOneBlock(
+                excerpts.stream().mapToLong(Excerpt::rowCount).sum(),
+                excerpts.stream().mapToLong(Excerpt::rawBytes).sum());
+    }
+
+    static boolean mayFitOneBlock(long rows, long rawBytes) {
+        return rows <= Block.MAX_WRITES && rawBytes <= BlockBuilder.FULL_RAW_BYTES;
+    }
+
+    /** A sparse block with no rows. */
+    static Block outlineOf(TickRanges ranges, long highestStamp) {
+        return Block.encode(new BlockBuilder(0, ranges).buildSparse(), highestStamp);
     }
 
     /** A sparse block with other ranges, which end where its own do. None if they are empty. */
@@ -95,8 +105,7 @@ public final class Excerpt {
                 return packFirst(excerpts.subList(0, i), into);
             }
         }
-        TickRanges joined = ranges;
-        var builder = new BlockBuilder(rowCount, capacity -> new SparseTags(joined, capacity));
+        var builder = new BlockBuilder(rowCount, ranges);
         long highestStamp = 0;
         for (int i = 0; i < excerpts.size(); i++) {
             Excerpt excerpt = excerpts.get(i);
@@ -108,22 +117,19 @@ public final class Excerpt {
             }
             highestStamp = Math.max(highestStamp, excerpt.highestStamp);
         }
-        into.add(Block.encode(build(builder), highestStamp));
+        into.add(Block.encode(builder.buildSparse(), highestStamp));
         return excerpts.size();
     }
 
-    private static int[] within(TickRanges ranges, DecodedBlock source, int[] rows) {
+    static int[] within(TickRanges ranges, DecodedBlock source, int[] rows) {
+        if (ranges.equals(source.tags.ranges)) {
+            return rows;
+        }
         return Arrays.stream(rows)
                 .filter(row -> {
                     int span = ranges.indexOf(source.clock(row));
                     return span >= 0 && source.tick(row) >= ranges.firstTick(span);
                 })
                 .toArray();
-    }
-
-    private static DecodedBlock build(BlockBuilder builder) {
-        return builder.build(_ -> {
-            throw new IllegalStateException("the ranges have the openings");
-        });
     }
 }

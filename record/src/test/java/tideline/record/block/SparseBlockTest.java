@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
@@ -66,6 +68,52 @@ class SparseBlockTest {
         assertEquals(writes.stream().mapToLong(Write::stamp).max().orElseThrow(), slice.highestStamp());
         assertEquals(
                 writes.stream().filter(write -> scope.contains(write.key())).toList(), slice.writes());
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theTouchedPartsOfASplitGiveTheSameSliceAsTheLog(int seed) {
+        RangeSet scope = SCOPES.get(seed % SCOPES.size());
+        List<Block> log = logOf(seed);
+        KeySplit split = touchedBy(scope, KeySplit.of(log, 1 + seed % 7 * 10));
+        TickRanges all = split.outline().ranges();
+        TickRanges rest =
+                all.after(CausalContext.ofTicks(log.getFirst().ranges().ends()));
+
+        assertEquals(slice(log, scope), Excerpt.pack(List.of(split.excerpt(RowFilter.of(scope), all))));
+        assertEquals(
+                writesOf(slice(log.subList(1, log.size()), scope)),
+                writesOf(Excerpt.pack(List.of(split.excerpt(RowFilter.of(scope), rest)))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a-prefix-that-all-ids-share/"})
+    void aScopeTouchesLittleMoreOfASplitThanItHolds(String prefix) {
+        var lineage = new Lineage();
+        Clock clock = new Clock(Clock.idFor("depot", 1), "depot", List.of());
+        lineage.add(clock);
+        var random = new Random(1);
+        List<Write> writes = IntStream.rangeClosed(1, 16_000)
+                .mapToObj(tick -> new Write(
+                        new Tag(clock.id(), tick),
+                        tick,
+                        Op.PUT,
+                        Merge.LATEST,
+                        new Key(
+                                tick % 1_000 == 0 ? "alerts" : "assets",
+                                prefix + new UUID(random.nextLong(), random.nextLong())),
+                        List.of(),
+                        List.of()))
+                .toList();
+        RangeSet scope = RangeSet.parse(List.of("alerts", "assets/" + prefix + "c"));
+
+        KeySplit split = touchedBy(scope, KeySplit.of(Blocks.encode(writes, lineage), 64));
+
+        List<Write> held =
+                writes.stream().filter(write -> scope.contains(write.key())).toList();
+        Excerpt excerpt = split.excerpt(RowFilter.of(scope), split.outline().ranges());
+        assertEquals(held, writesOf(Excerpt.pack(List.of(excerpt))));
+        assertTrue(split.parts().stream().mapToInt(KeySplit.Part::rows).sum() < 1.6 * held.size());
     }
 
     @ParameterizedTest
@@ -237,6 +285,17 @@ class SparseBlockTest {
                         block.ranges(),
                         block.highestStamp())))
                 .toList());
+    }
+
+    private static KeySplit touchedBy(RangeSet scope, KeySplit split) {
+        List<Integer> touched = IntStream.range(0, split.parts().size())
+                .filter(i -> RowFilter.of(scope).touches(split.parts().get(i)))
+                .boxed()
+                .toList();
+        return new KeySplit(
+                split.outline(),
+                touched.stream().map(split.parts()::get).toList(),
+                touched.stream().map(split.bodies()::get).toList());
     }
 
     private static List<Write> writesOf(List<Block> blocks) {

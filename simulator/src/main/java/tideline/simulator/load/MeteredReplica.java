@@ -86,7 +86,8 @@ final class MeteredReplica implements Processors, Signatures {
                 () -> this,
                 new SplittableRandom(seed),
                 event -> loop.costs.linksLost += event instanceof ReplicaEvent.LinkDown ? 1 : 0);
-        replica = Replica.open(settings, host, new Storage(disk, lineage, log, outbox, store, List.of()));
+        replica = Replica.open(
+                settings, host, new Storage(disk, lineage, log, outbox, store, List.of(), new MemoryDisk()));
         certificate = certificateOf(name);
         loop.schedule(new SplittableRandom(seed).nextInt(500), replica::start);
     }

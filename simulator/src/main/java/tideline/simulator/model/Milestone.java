@@ -54,6 +54,7 @@ public enum Milestone {
     BELOW_SCOPED_CUTOFF,
     PARCEL_FROM_SCOPED_TRAIN,
     STRANDED_TRAIN_REPLACED,
+    SLICE_FROM_INDEX,
 
     // These and all that follow need the shipped store.
     PREPARED_INSTALLED,

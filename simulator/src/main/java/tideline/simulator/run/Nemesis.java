@@ -57,7 +57,9 @@ final class Nemesis {
     /** Strikes again and again, until {@link #stop}. */
     void strikeAtRandom(int meanGapMillis) {
         later(random.nextInt(2 * meanGapMillis), () -> {
-            strike(fleet.anyMachine(), fleet.anyMachine());
+            Machine victim = fleet.anyMachine();
+            victim.rotRangeIndex();
+            strike(victim, fleet.anyMachine());
             strikeAtRandom(meanGapMillis);
         });
     }

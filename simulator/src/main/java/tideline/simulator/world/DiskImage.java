@@ -40,6 +40,8 @@ public record DiskImage(
 
     private static final String FILES = "files/";
 
+    public static final String RANGE_INDEX = "range-index/";
+
     private static final int ZEROED_BYTES = 16;
 
     public static DiskImage blank() {
@@ -90,6 +92,10 @@ public record DiskImage(
         return new Subfolder(disk, OUTBOX);
     }
 
+    Disk rangeIndexFolder() {
+        return new Subfolder(disk, RANGE_INDEX);
+    }
+
     /** @param wrap is given its top */
     FileFolder fileFolder(UnaryOperator<Disk> wrap) {
         Disk top = wrap.apply(new Subfolder(disk, FILES));
@@ -98,6 +104,17 @@ public record DiskImage(
 
     void rot(CopyName copy, long offset) {
         disk.flipBit(FILES + copy.path(), offset);
+    }
+
+    /** Draws nothing unless there is such a file. */
+    void rotRangeIndex(RandomGenerator random) {
+        List<String> files = disk.list().stream()
+                .filter(name -> name.startsWith(RANGE_INDEX) && disk.sizeOf(name) > 0)
+                .toList();
+        if (!files.isEmpty()) {
+            String file = files.get(random.nextInt(files.size()));
+            disk.flipBit(file, random.nextLong(disk.sizeOf(file)));
+        }
     }
 
     static void deleteOutbox(MemoryDisk disk) {
@@ -160,7 +177,7 @@ public record DiskImage(
         damage.accept(damaged);
         MemoryDisk successor = damaged.copy();
         for (String name : damaged.list()) {
-            (name.startsWith(OUTBOX) || name.startsWith(FILES) ? damaged : successor).delete(name);
+            (Stream.of(OUTBOX, FILES, RANGE_INDEX).anyMatch(name::startsWith) ? damaged : successor).delete(name);
         }
         successor.syncFolder();
         if (MetadataFile.load(damaged) instanceof ReplicaMetadata metadata) {

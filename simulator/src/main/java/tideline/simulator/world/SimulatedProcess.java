@@ -19,6 +19,7 @@ import tideline.simulator.audit.StateAudit;
 import tideline.simulator.audit.StorageAudit;
 import tideline.simulator.audit.StoreImage;
 import tideline.simulator.audit.TappedMessage;
+import tideline.simulator.model.Milestone;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.store.MemoryStore;
@@ -51,6 +52,7 @@ public final class SimulatedProcess {
     private @Nullable FileService files;
     private WriteSet saved = WriteSet.EMPTY;
     private WriteSet uploaded = WriteSet.EMPTY;
+    private long writesFromIndex;
     private boolean ended;
 
     SimulatedProcess(Fleet fleet, Machine machine, DiskImage atStart) {
@@ -96,7 +98,7 @@ public final class SimulatedProcess {
         List<SalvagedLog> salvage =
                 atStart.setAside().stream().map(SalvagedLog::new).toList();
 
-        var storage = new Storage(atStart.disk(), lineage, log, outbox, store, salvage);
+        var storage = new Storage(atStart.disk(), lineage, log, outbox, store, salvage, atStart.rangeIndexFolder());
         replica = Replica.open(machine.settings(), host, storage);
         storageAudit.check();
         fleet.ledger().requireWithin(held(), store.shown().writes(), "saved writes are not shown after a restart");
@@ -118,6 +120,8 @@ public final class SimulatedProcess {
             outboxAudit.checkState(replica.state(), store.shown().writes());
             stateAudit.checkStragglers(replica.stragglers(), this::countSavedDepots, fleet.nowMillis());
             stateAudit.check(replica.state(), store.shown().writes(), fleet.nowMillis());
+            fleet.milestones().countIf(replica.writesFromIndex() > writesFromIndex, Milestone.SLICE_FROM_INDEX);
+            writesFromIndex = replica.writesFromIndex();
         }
     }
 

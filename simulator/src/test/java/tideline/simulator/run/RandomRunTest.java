@@ -61,6 +61,7 @@ class RandomRunTest {
     void everyPromiseHoldsWithScopedTrains(Simulation simulation, int count) {
         SeedBatch seeds = passing(simulation, 1, isCi() ? count : count / 4);
         assertTrue(seeds.milestones().of(Milestone.PARCEL_FROM_SCOPED_TRAIN) > 0);
+        assertTrue(seeds.milestones().of(Milestone.SLICE_FROM_INDEX) > 0);
     }
 
     @EnabledIf("isCi")

@@ -18,6 +18,7 @@ public final class LinkCounters {
     public long leasesBroken;
     public long writesSent;
     public long writesRepacked;
+    public long writesFromIndex;
     public long bytesSent;
     public long snapshotBytesSent;
     public long highestStampReceived;

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tideline.log.LogRead;
 import tideline.record.block.Block;
+import tideline.record.block.Blocks;
 import tideline.record.block.HeaderCoder;
 import tideline.record.block.RowFilter;
 import tideline.record.range.RangeSet;
@@ -16,7 +17,7 @@ import tideline.sync.host.Environment;
 
 /**
  * Filters the log for one stream. A message is made in {@link Round}s, each of which reads a few blocks and filters them side
- * by side, until there are enough rows to pack well. Nothing is prepared ahead, so a scope costs a depot nothing until it is asked for.
+ * by side, until there are enough rows to pack well. Where the {@link RangeIndex} has the stretch, an {@link IndexedMessage} is made instead.
  */
 final class Slicer implements SliceSource {
     /** The first message is this share of a usual one, and each next is twice as large. A link that soon breaks still gets some. */
@@ -44,12 +45,23 @@ final class Slicer implements SliceSource {
     private final SettlingWait settling;
     private final SliceWorkers live;
     private final SliceWorkers backlogs;
+    private final RangeIndex index;
+    private final Runnable onClose;
     private final HeaderCoder coder = new HeaderCoder();
     private int messageBytes;
     private double shareOfBytes = FIRST_SHARE_OF_BYTES;
     private volatile boolean closed;
 
-    Slicer(Environment env, RangeSet scope, SettlingWait settling, SliceWorkers live, SliceWorkers backlogs) {
+    Slicer(
+            Environment env,
+            RangeSet scope,
+            SettlingWait settling,
+            SliceWorkers live,
+            SliceWorkers backlogs,
+            RangeIndex index,
+            Runnable onClose) {
+        this.index = index;
+        this.onClose = onClose;
         this.env = env;
         this.settling = settling;
         this.live = live;
@@ -60,8 +72,22 @@ final class Slicer implements SliceSource {
 
     @Override
     public void read(Wanted wanted, Consumer<Outcome> then) {
-        new Message(wanted, then).startRound();
+        long mostBytes = Math.min(wanted.mostBytes(), messageBytes);
         messageBytes = Math.min(2 * messageBytes, env.tuning().readBytes());
+        Runnable fromLog = () -> new Message(wanted, mostBytes, then).startRound();
+        if (!isIndexed(wanted, wanted.from())) {
+            fromLog.run();
+            return;
+        }
+        backlogs.run(
+                wanted.from(), () -> IndexedMessage.of(index, filter, wanted, mostBytes, settling::isSettled), made -> {
+                    if (made.through() == wanted.from()) {
+                        fromLog.run();
+                    } else {
+                        noteIndexed(made.slices(), wanted.from());
+                        then.accept(new Sliced(wanted, made.slices(), made.through(), made.through(), false));
+                    }
+                });
     }
 
     @Override
@@ -76,7 +102,27 @@ final class Slicer implements SliceSource {
 
     @Override
     public void close() {
-        closed = true;
+        if (!closed) {
+            closed = true;
+            onClose.run();
+        }
+    }
+
+    /** Only the log says that a position is gone. Live streams share their decoding, and so need no index. */
+    private boolean isIndexed(Wanted wanted, long position) {
+        return wanted.isBacklog() && position >= env.log().extent().start() && index.holding(position) != null;
+    }
+
+    private void noteIndexed(List<Block> slices, long from) {
+        long writes = Blocks.writeCount(slices);
+        env.counters().writesFromIndex += writes;
+        if (writes > 0) {
+            noteShare(Blocks.sizeBytes(slices) / (writes * env.log().bytesPerWriteFrom(from)));
+        }
+    }
+
+    private void noteShare(double latest) {
+        shareOfBytes = Math.clamp((shareOfBytes + latest) / 2, 1.0 / MOST_READS, 1);
     }
 
     /** On a worker. */
@@ -99,7 +145,7 @@ final class Slicer implements SliceSource {
         private long logBytes;
         private double packedBytes;
 
-        Message(Wanted wanted, Consumer<Outcome> then) {
+        Message(Wanted wanted, long mostBytes, Consumer<Outcome> then) {
             this.wanted = wanted;
             workers = wanted.isBacklog() ? backlogs : live;
             workers.countMessages(1);
@@ -107,7 +153,7 @@ final class Slicer implements SliceSource {
                 workers.countMessages(-1);
                 then.accept(outcome);
             };
-            mostBytes = Math.min(wanted.mostBytes(), messageBytes);
+            this.mostBytes = mostBytes;
             through = wanted.from();
             reach = through;
         }
@@ -155,7 +201,7 @@ final class Slicer implements SliceSource {
             packedBytes += more.stream().mapToDouble(Piece::packedBytes).sum();
             if (pieces.isEmpty() || closed) {
                 then.accept(withoutSlices(round));
-            } else if (round.isCutShort() || through >= wanted.end() || isFullAfter(more)) {
+            } else if (round.isCutShort() || through >= wanted.end() || isFullAfter(more) || hasReachedIndex()) {
                 pack(round.unsettled() != null);
             } else {
                 startRound();
@@ -171,6 +217,11 @@ final class Slicer implements SliceSource {
                             Stream.concat(pieces.stream(), lastRound.stream()).toList());
         }
 
+        /** A scope that is too wide for the index stays with the log for a whole message. */
+        private boolean hasReachedIndex() {
+            return !isIndexed(wanted, wanted.from()) && isIndexed(wanted, through);
+        }
+
         private Outcome withoutSlices(Round round) {
             if (round.failure() instanceof LogRead failure) {
                 return new Unreadable(wanted, failure);
@@ -181,7 +232,7 @@ final class Slicer implements SliceSource {
         }
 
         private void pack(boolean isHeldUp) {
-            shareOfBytes = Math.clamp((shareOfBytes + packedBytes / logBytes) / 2, 1.0 / MOST_READS, 1);
+            noteShare(packedBytes / logBytes);
             workers.run(
                     wanted.from(),
                     () -> Piece.pack(pieces),

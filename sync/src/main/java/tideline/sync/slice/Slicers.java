@@ -13,6 +13,8 @@ public final class Slicers {
     private final BooleanSupplier hasSecondDepot;
     private final SliceWorkers live;
     private final SliceWorkers backlogs;
+    private final RangeIndex index;
+    private final IndexUpkeep upkeep;
 
     /** @param hasSecondDepot whether a depot is linked that could settle this one's writes */
     public Slicers(Environment env, UnsettledWrites unsettled, BooleanSupplier hasSecondDepot) {
@@ -21,9 +23,18 @@ public final class Slicers {
         this.hasSecondDepot = hasSecondDepot;
         live = SliceWorkers.forLiveStreams(env);
         backlogs = SliceWorkers.forBacklogs(env);
+        index = new RangeIndex(
+                env.storage().rangeIndex(), env.log(), env.tuning(), env.host().heapBytes());
+        upkeep = new IndexUpkeep(env, index);
+    }
+
+    public void onTimer(boolean needsRoom) {
+        upkeep.onTimer(needsRoom);
     }
 
     public SliceSource open(Peer peer) {
-        return new Slicer(env, peer.scope(), new SettlingWait(env, unsettled, hasSecondDepot), live, backlogs);
+        upkeep.countStreams(1);
+        var settling = new SettlingWait(env, unsettled, hasSecondDepot);
+        return new Slicer(env, peer.scope(), settling, live, backlogs, index, () -> upkeep.countStreams(-1));
     }
 }

@@ -113,7 +113,7 @@ final class ReturnFleet {
         OutageFolders folders = new OutageFolders(testbed.workload(), testbed.oracle(), testbed.rate(), secondsMissed);
         System.setProperty(PREPARE_EAGERLY, Boolean.toString(forcesPreparing));
         try {
-            folders.make(DEPOTS.stream().map(testbed::folderOf).toList(), options.preload);
+            folders.make(DEPOTS.stream().map(testbed::folderOf).toList(), options.preload, options.scoped);
         } finally {
             System.clearProperty(PREPARE_EAGERLY);
         }

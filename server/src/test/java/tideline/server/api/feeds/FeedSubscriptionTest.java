@@ -111,7 +111,7 @@ class FeedSubscriptionTest implements Handler {
             return real.store().applied().join(onlyInTheStore, real.lineage());
         };
         var store = (Store) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Store.class}, applied);
-        return new Storage(real.disk(), real.lineage(), real.log(), real.outbox(), store, List.of());
+        return new Storage(real.disk(), real.lineage(), real.log(), real.outbox(), store, List.of(), real.rangeIndex());
     }
 
     private static String nextEvent(BufferedReader lines) throws Exception {
