@@ -48,6 +48,7 @@ What older pages call a *removal* is now a tombstone.
 - [Reclaiming removals](reclaiming.md)
 - [Users, roles and tokens](users.md)
 - [Sending a train only its scope](scopes.md)
+- [An index of the log by key, for scoped backlogs](range-index.md)
 - [What a scoped train answers](scoped-api.md)
 - [How a scoped train uploads, and why its map is no copy](scoped-uploads.md)
 - [Counters and sets](counters-and-sets.md)

@@ -73,7 +73,7 @@ A crowd holds its rows unpacked until each slice is full, so slices shrink to ke
 ## Options that we did not take
 
 - **Skipping the values of unwanted rows.** Each column predicts a number from the one before, so a skip must still unpack it, and saves only the printing. The profile puts that at about 15%, for a second way through every kind of column.
-- **An index of each segment, in 128 ranges of keys.** In the prototype it took 6% of a core and a second copy of the log, and a train then cost 1.3 to 1.7 CPU-seconds. Twelve trains that come together cost about as much without it. It would cut the work for trains that come a few seconds apart by more than half, and it needs no change to the protocol. It is the next step if a storm is still bound by its depots' cores.
+- **An index of each segment, in 128 ranges of keys.** In the prototype it took 6% of a core and a second copy of the log, and a train then cost 1.3 to 1.7 CPU-seconds. Twelve trains that come together cost about as much without it. It would cut the work for trains that come a few seconds apart by more than half, and it needs no change to the protocol. A storm was still bound by its depots' cores, so [we built it later](range-index.md).
 - **Always running the job that is furthest back.** The first run of 2,400 had that order. Streams with a megabyte left got 2 to 6 KB a second, because each newcomer stopped them until it had passed them.
 - **Choosing between a delta and a snapshot by measured rates,** as a full train does. Each scope would need a sample of the store of its own, in a storm. A fixed rule of 30 million writes and 20 minutes keeps storms exact, and sends the evening's trains their ranges.
 
