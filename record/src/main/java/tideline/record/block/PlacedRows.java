@@ -8,6 +8,7 @@ import tideline.clock.TickRanges;
 final class PlacedRows {
     private static final int ROW_BITS = Integer.numberOfTrailingZeros(Block.MAX_WRITES);
     private static final int SOURCE_BITS = 23;
+    private static final int FETCHED_AT_ONCE = 32;
 
     private final List<DecodedBlock> sources;
 
@@ -15,6 +16,10 @@ final class PlacedRows {
     private long[] entries = new long[64];
 
     private int size;
+
+    /** Only so that the loads are not optimised away. */
+    @SuppressWarnings("UnusedVariable")
+    private long fetched;
 
     PlacedRows(List<DecodedBlock> sources) {
         this.sources = sources;
@@ -44,15 +49,46 @@ final class PlacedRows {
         var builder = new BlockBuilder(Math.min(size - first, Block.MAX_WRITES), ranges);
         int[][] shapeNumbers = new int[sources.size()][];
         for (int i = first; i < size; i++) {
-            int source = (int) (entries[i] >>> ROW_BITS) & ((1 << SOURCE_BITS) - 1);
+            if ((i - first) % FETCHED_AT_ONCE == 0) {
+                fetchAhead(i);
+            }
+            int source = sourceOf(i);
             DecodedBlock block = sources.get(source);
             if (shapeNumbers[source] == null) {
                 shapeNumbers[source] = new int[block.shapes().size()];
             }
-            if (!builder.offer(block, (int) entries[i] & (Block.MAX_WRITES - 1), shapeNumbers[source])) {
+            if (!builder.offer(block, rowOf(i), shapeNumbers[source])) {
                 break;
             }
         }
         return builder.buildSparse();
+    }
+
+    private int sourceOf(int index) {
+        return (int) (entries[index] >>> ROW_BITS) & ((1 << SOURCE_BITS) - 1);
+    }
+
+    private int rowOf(int index) {
+        return (int) entries[index] & (Block.MAX_WRITES - 1);
+    }
+
+    /** The rows lie far apart. In so short a loop their misses overlap, while copying would wait for each in turn. */
+    private void fetchAhead(int from) {
+        int to = Math.min(size, from + FETCHED_AT_ONCE);
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            DecodedBlock block = sources.get(sourceOf(i));
+            int row = rowOf(i);
+            sum += block.idOffset(row)
+                    + block.shapeIndex(row)
+                    + block.stamp(row)
+                    + block.tick(row)
+                    + block.replacements.count(row);
+        }
+        for (int i = from; i < to; i++) {
+            DecodedBlock block = sources.get(sourceOf(i));
+            sum += block.text()[block.idOffset(rowOf(i))];
+        }
+        fetched += sum;
     }
 }
