@@ -6,10 +6,10 @@ package tideline.base.budget;
  */
 public enum DiskShare {
     /** The index of a depot's recent log by key. Twenty minutes of a whole fleet take 400 MB. */
-    RANGE_INDEX(5, 4L << 30, 1 << 30),
+    RANGE_INDEX(4, 4L << 30, 1 << 30),
 
     /** Their pages, and the copies of recent flushes. */
-    PREPARED_SNAPSHOTS(25, 9L << 30, 1 << 30),
+    PREPARED_SNAPSHOTS(21, 9L << 30, 1 << 30),
 
     ANSWER_SPOOLS(4, 2L << 30, 256 << 20),
     BODY_SPOOLS(4, 2L << 30, 256 << 20),
