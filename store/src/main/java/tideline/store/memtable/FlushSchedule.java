@@ -35,32 +35,34 @@ public final class FlushSchedule {
 
     public boolean isDue(StoreState now) {
         long backlogBytes = budget.backlogBytes() / 2;
-        if (spiller.isFull(now.fresh())) {
+        if (spiller.isFull(now.fresh().spilled())) {
             return true;
         }
         if (isTakingBacklog()) {
-            return now.freshBytes() >= backlogBytes;
+            return now.fresh().heapBytes() >= backlogBytes;
         }
-        if (now.freshBytes() >= Math.max(backlogBytes, budget.flushBytes())) {
+        if (now.fresh().heapBytes() >= Math.max(backlogBytes, budget.flushBytes())) {
             return true;
         }
-        long unspilledBytes = now.unspilledBytes();
+        long unspilledBytes = now.fresh().unspilledBytes();
         return unspilledBytes >= budget.flushBytes()
-                || (unspilledBytes + now.spilledBytes() >= budget.flushBytes() && !host.isBusy());
+                || (unspilledBytes + now.fresh().spilled().fileBytes() >= budget.flushBytes() && !host.isBusy());
     }
 
     /** Whether even the flush that comes once a minute should wait. */
     public boolean isPutOff(StoreState now) {
-        return now.spilledBytes() > 0 && now.flushing().isEmpty() && wouldRatherWait() && !isDue(now);
+        return now.fresh().spilled().fileBytes() > 0 && now.flushing().isEmpty() && wouldRatherWait() && !isDue(now);
     }
 
     boolean isUnhurried(StoreState now) {
-        return now.spilledBytes() > 0 && !isTakingBacklog() && !spiller.isFull(now.fresh());
+        return now.fresh().spilled().fileBytes() > 0
+                && !isTakingBacklog()
+                && !spiller.isFull(now.fresh().spilled());
     }
 
     /** Whether peers' next runs should leave the heap. */
     boolean spills(StoreState now) {
-        return now.freshBytes() >= budget.flushBytes() / 4 && wouldRatherWait();
+        return now.fresh().heapBytes() >= budget.flushBytes() / 4 && wouldRatherWait();
     }
 
     private boolean wouldRatherWait() {

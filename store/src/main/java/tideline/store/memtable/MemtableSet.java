@@ -29,7 +29,6 @@ import tideline.store.rocks.RunFile;
 import tideline.store.rocks.StagedFiles;
 import tideline.store.row.KeyRange;
 import tideline.store.row.KeyRanges;
-import tideline.store.row.PackedRun;
 import tideline.store.row.SortedRun;
 import tideline.store.row.StoreListener;
 import tideline.store.snapshot.prepared.FlushSpool;
@@ -121,7 +120,7 @@ public final class MemtableSet implements AutoCloseable {
         runs.forEach(run -> appliedBytes.add(run.inputBytes()));
         boolean hasUsers = runs.stream().anyMatch(run -> run.bytesIn(USERS) > 0);
         List<Layer> layers = areRemote && schedule.spills(contents())
-                ? spiller.spill(runs, contents().fresh())
+                ? spiller.spill(runs, contents().fresh().spilled())
                 : runs.stream().map(Layer::onHeap).toList();
         update(now -> {
             StoreState next = now.adding(layers, advance.apply(now.applied()));
@@ -407,9 +406,9 @@ public final class MemtableSet implements AutoCloseable {
     /** Some small runs within a factor of four in size, if there are enough to be worth merging. */
     private List<Layer> crowd() {
         Map<Integer, List<Layer>> bySize = new HashMap<>();
-        for (Layer layer : contents().fresh()) {
+        for (Layer layer : contents().fresh().plain()) {
             long bytes = Math.max(LEAST_CLASS_BYTES, layer.run().sizeBytes());
-            if (bytes < MERGE_BELOW_BYTES && !(layer.run() instanceof PackedRun)) {
+            if (bytes < MERGE_BELOW_BYTES) {
                 List<Layer> crowd =
                         bySize.computeIfAbsent((Long.numberOfLeadingZeros(bytes) - 1) / 2, _ -> new ArrayList<>());
                 crowd.add(layer);

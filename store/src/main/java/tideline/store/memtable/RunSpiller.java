@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import tideline.base.budget.Thresholds;
 import tideline.base.disk.DiskFullException;
+import tideline.store.memtable.Layers.Spilled;
 import tideline.store.memtable.StoreState.Layer;
 import tideline.store.rocks.RocksDatabase;
 import tideline.store.rocks.RunFile;
@@ -40,34 +41,22 @@ final class RunSpiller {
         this.host = host;
     }
 
-    /** Whether the spilled runs among these must be flushed, and no more be added to them. */
-    boolean isFull(List<Layer> fresh) {
-        long bytes = 0;
-        long keyBytes = 0;
-        int runs = 0;
-        RunFile file = null;
-        for (Layer layer : fresh) {
-            if (layer.file() != null && layer.run() instanceof PackedRun run) {
-                file = layer.file();
-                bytes += run.rowBytes();
-                keyBytes += run.heaviestKeyBytes();
-                runs++;
-            }
-        }
-        return file != null
-                && (runs >= MOST_RUNS
-                        || bytes >= MOST_BYTES
-                        || keyBytes >= MOST_BYTES_OF_A_KEY
+    /** Whether these must be flushed, and no more be added to them. */
+    boolean isFull(Spilled spilled) {
+        return spilled.lastFile() instanceof RunFile file
+                && (spilled.runs() >= MOST_RUNS
+                        || spilled.fileBytes() >= MOST_BYTES
+                        || spilled.keyBytes() >= MOST_BYTES_OF_A_KEY
                         || file.readsOfMeanPage() >= MOST_READS_OF_A_PAGE
                         || host.nanoTime() - file.madeNanos() >= LONGEST_NANOS
-                        || !hasRoomFor(bytes));
+                        || !hasRoomFor(spilled.fileBytes()));
     }
 
     /**
      * Layers for new runs, with no step yet. Each that is spilled has a share of its file. The others stay on the heap,
      * which only brings the flush sooner. For one thread at a time.
      */
-    List<Layer> spill(List<SortedRun> runs, List<Layer> fresh) {
+    List<Layer> spill(List<SortedRun> runs, Spilled fresh) {
         List<Layer> layers = new ArrayList<>(runs.stream().map(Layer::onHeap).toList());
         if (runs.stream().noneMatch(PackedRun.class::isInstance) || isFull(fresh) || !hasRoomFor(0)) {
             return layers;
@@ -94,13 +83,8 @@ final class RunSpiller {
     }
 
     /** A file serves the runs of one flush, so that it goes when they do. */
-    private RunFile fileFor(List<Layer> fresh) {
-        for (Layer layer : fresh.reversed()) {
-            if (layer.file() instanceof RunFile file && file.tryRetain()) {
-                return file;
-            }
-        }
-        return database.newRunFile();
+    private RunFile fileFor(Spilled fresh) {
+        return fresh.lastFile() instanceof RunFile file && file.tryRetain() ? file : database.newRunFile();
     }
 
     private boolean hasRoomFor(long flushBytes) {

@@ -18,7 +18,7 @@ import tideline.store.row.SortedRun;
  * @param applied what is in all three
  * @param step counts the changes to what is applied, since the store was opened
  */
-public record StoreState(Disk disk, List<Layer> flushing, List<Layer> fresh, AppliedMaps applied, long step) {
+public record StoreState(Disk disk, Layers flushing, Layers fresh, AppliedMaps applied, long step) {
     /** @param step the last that brought anything in it */
     public record Disk(DiskView rows, AppliedMaps flushed, long step) {}
 
@@ -41,7 +41,7 @@ public record StoreState(Disk disk, List<Layer> flushing, List<Layer> fresh, App
 
     static StoreState of(DiskView rows, UpdatedFields updated) {
         AppliedMaps flushed = AppliedMaps.fromLabel(rows.label(), updated);
-        return new StoreState(new Disk(rows, flushed, 0), List.of(), List.of(), flushed, 0);
+        return new StoreState(new Disk(rows, flushed, 0), Layers.NONE, Layers.NONE, flushed, 0);
     }
 
     List<SortedRun> runs() {
@@ -49,8 +49,8 @@ public record StoreState(Disk disk, List<Layer> flushing, List<Layer> fresh, App
     }
 
     List<SortedRun> runsAfter(long knownStep) {
-        List<SortedRun> runs = new ArrayList<>(flushing.size() + fresh.size());
-        for (List<Layer> layers : List.of(flushing, fresh)) {
+        List<SortedRun> runs = new ArrayList<>();
+        for (List<Layer> layers : List.of(flushing.packed(), flushing.plain(), fresh.packed(), fresh.plain())) {
             for (Layer layer : layers) {
                 if (layer.step() > knownStep) {
                     runs.add(layer.run());
@@ -60,30 +60,8 @@ public record StoreState(Disk disk, List<Layer> flushing, List<Layer> fresh, App
         return runs;
     }
 
-    public long freshBytes() {
-        return bytesOf(fresh);
-    }
-
     public long heapBytes() {
-        return bytesOf(fresh) + bytesOf(flushing);
-    }
-
-    /** Of the fresh runs, without the indexes of those that are spilled. */
-    long unspilledBytes() {
-        long bytes = 0;
-        for (Layer layer : fresh) {
-            bytes += layer.file() == null ? layer.run().sizeBytes() : 0;
-        }
-        return bytes;
-    }
-
-    /** Of the fresh runs, in files. */
-    long spilledBytes() {
-        long bytes = 0;
-        for (Layer layer : fresh) {
-            bytes += layer.file() == null ? 0 : layer.run().rowBytes();
-        }
-        return bytes;
+        return fresh.heapBytes() + flushing.heapBytes();
     }
 
     /** Once for each run that is spilled. */
@@ -92,34 +70,27 @@ public record StoreState(Disk disk, List<Layer> flushing, List<Layer> fresh, App
     }
 
     StoreState adding(List<Layer> more, AppliedMaps withThem) {
-        List<Layer> layers = new ArrayList<>(fresh);
-        more.forEach(layer -> layers.add(new Layer(layer.run(), step + 1, layer.file())));
-        return new StoreState(disk, flushing, layers, withThem, step + 1);
+        List<Layer> stepped = more.stream()
+                .map(layer -> new Layer(layer.run(), step + 1, layer.file()))
+                .toList();
+        return new StoreState(disk, flushing, fresh.plus(stepped), withThem, step + 1);
     }
 
-    /** No change if a flush, or another merge, has taken any of the parts meanwhile. */
     StoreState replacing(List<Layer> parts, Layer merged) {
-        List<Layer> layers = new ArrayList<>(fresh);
-        layers.removeAll(parts);
-        if (layers.size() + parts.size() != fresh.size()) {
-            return this;
-        }
-        layers.add(merged);
-        return new StoreState(disk, flushing, layers, applied, step);
+        return new StoreState(disk, flushing, fresh.replacing(parts, merged), applied, step);
     }
 
     public StoreState onDisk() {
-        return new StoreState(disk, List.of(), List.of(), disk.flushed(), disk.step());
+        return new StoreState(disk, Layers.NONE, Layers.NONE, disk.flushed(), disk.step());
     }
 
     StoreState startingFlush() {
-        return new StoreState(
-                disk, Stream.concat(flushing.stream(), fresh.stream()).toList(), List.of(), applied, step);
+        return new StoreState(disk, flushing.plus(fresh.stream().toList()), Layers.NONE, applied, step);
     }
 
     /** @param start as they were when the flush started */
     StoreState afterFlush(DiskView rows, StoreState start) {
-        return new StoreState(new Disk(rows, start.applied, start.step), List.of(), fresh, applied, step);
+        return new StoreState(new Disk(rows, start.applied, start.step), Layers.NONE, fresh, applied, step);
     }
 
     StoreState afterInstall(DiskView rows, AppliedMaps nowFlushed, AppliedMaps nowApplied) {
@@ -133,13 +104,5 @@ public record StoreState(Disk disk, List<Layer> flushing, List<Layer> fresh, App
     StoreState afterRelabel(DiskView rows, ReclaimProgress reclaimProgress) {
         Disk relabelled = new Disk(rows, disk.flushed().with(reclaimProgress), disk.step());
         return new StoreState(relabelled, flushing, fresh, applied.with(reclaimProgress), step);
-    }
-
-    private static long bytesOf(List<Layer> layers) {
-        long bytes = 0;
-        for (Layer layer : layers) {
-            bytes += layer.run().sizeBytes();
-        }
-        return bytes;
     }
 }
