@@ -20,6 +20,9 @@ public final class ParallelBlockSorter {
     /** About what a core's cache can sort. Smaller blocks are folded together up to this size. */
     private static final int SHARE_BYTES = Thresholds.of(2 << 20, 1_000);
 
+    /** More than a live block has, even in a storm. The workers have a low priority, and a live stream must not wait for them. */
+    private static final int LARGE_BYTES = Thresholds.of(3 << 20, 500);
+
     private final WorkerPool workers;
     private final long maxPutByBytes;
     private final TombstoneWatch watch;
@@ -36,7 +39,7 @@ public final class ParallelBlockSorter {
     public void verify(List<Block> blocks) {
         List<Block> large = new ArrayList<>();
         for (Block block : blocks) {
-            if (block.rawBytes() < SHARE_BYTES / 2) {
+            if (block.rawBytes() < LARGE_BYTES) {
                 block.verify();
             } else {
                 large.add(block);

@@ -21,12 +21,18 @@ import tideline.sync.host.Lane;
 
 /**
  * A depot's live stream to its trains. The log's newest blocks are too small to compress well, so under load they
- * are joined five times a second, once, and every train is sent the same bytes. The batches are kept until the log has
+ * are joined a few times a second, once, and every train is sent the same bytes. The batches are kept until the log has
  * repacked that stretch itself, so they also serve a train that has fallen behind, or is near the end of its backlog.
  */
 public final class LiveBroadcast {
     /** Long enough for blocks that fit a 5 Mbit/s link at the full rate, and short of a second's staleness. */
     private static final long INTERVAL_MILLIS = 200;
+
+    /**
+     * Whatever its size, a batch costs a train six syncs and several passes over all writers, which is more than its writes
+     * cost. So after one with this many writes the rest is twice as long. See journal/calm-train.md.
+     */
+    private static final int MANY_WRITES = 4_000;
 
     private static final int MOST_BATCHES = 256;
 
@@ -107,14 +113,15 @@ public final class LiveBroadcast {
                 // A full batch gains nothing by waiting, and resting would cap what every train is sent.
                 settling = log;
             } else {
-                rest(joined.batch() == null ? 0 : joined.batch().sizeBytes());
+                rest(joined.batch() == null ? 0 : joined.batch().sizeBytes(), end - from);
             }
             env.changed();
         });
     }
 
-    private void rest(long sentBytes) {
-        restUntilMillis = settlingSinceMillis + env.tuning().restMillisAfter(sentBytes, INTERVAL_MILLIS);
+    private void rest(long sentBytes, long writes) {
+        long mostMillis = writes < MANY_WRITES ? INTERVAL_MILLIS : 2 * INTERVAL_MILLIS;
+        restUntilMillis = settlingSinceMillis + env.tuning().restMillisAfter(sentBytes, mostMillis);
         if (restUntilMillis > env.nowMillis()) {
             env.loop().schedule(restUntilMillis - env.nowMillis(), env::changed);
         }

@@ -15,7 +15,7 @@ import tideline.sync.host.Signatures.Signature;
 import tideline.sync.wire.WireFields;
 
 /**
- * Writes or reads one sequence of signed maps, on a link or in a file. A depot signs five maps a second, so each is written
+ * Writes or reads one sequence of signed maps, on a link or in a file. A depot signs a few maps a second, so each is written
  * as its changes from an earlier one, and a certificate is left out if it is the last one again:
  *
  * <pre>changes, deflated  certificate, or nothing  signature</pre>

@@ -3,6 +3,7 @@ package tideline.simulator.scripted.link;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -62,6 +63,27 @@ class SharedBlocksTest extends Script {
 
         finish();
         assertEquals(0, depots.getFirst().status().sent().repackedWrites());
+    }
+
+    @RepeatedTest(1)
+    void theBroadcastRestsLongerAfterALargeBatch() {
+        fleet.tune(SyncTuning.DEFAULT);
+        Machine depot = fleet.addDepot("depot-1");
+        Machine train = addTrains(1)[0];
+
+        assertTrue(isNextWriteSentWithin300Millis(depot, train, 1_000));
+        assertFalse(isNextWriteSentWithin300Millis(depot, train, 4_000));
+        finish();
+    }
+
+    private boolean isNextWriteSentWithin300Millis(Machine depot, Machine train, int batch) {
+        fleet.runFor(ofSeconds(1));
+        long before = train.status().received().writes();
+        save(depot, batch);
+        fleet.runUntil(() -> train.status().received().writes() == before + batch);
+        save(depot, 1);
+        fleet.runFor(ofMillis(300));
+        return train.status().received().writes() > before + batch;
     }
 
     @RepeatedTest(1)
