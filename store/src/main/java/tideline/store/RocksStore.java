@@ -31,6 +31,7 @@ import tideline.record.range.RangeSet;
 import tideline.record.range.Scope;
 import tideline.record.update.UpdatedFields;
 import tideline.store.api.Draft;
+import tideline.store.api.FileCheck;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.SnapshotCost;
@@ -160,11 +161,6 @@ public final class RocksStore implements Store {
     @Override
     public View lastingView() {
         return openLastingView();
-    }
-
-    @Override
-    public View flushedView() {
-        return new StoreView(memtables.retain().onDisk(), new HotRecordCache(0));
     }
 
     @Override
@@ -392,8 +388,8 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public List<Runnable> fileChecks() {
-        return database.tableChecks(() -> memtables.readDisk(rows -> rows.tables()));
+    public List<FileCheck> fileChecks() {
+        return database.tableChecks(() -> memtables.readDisk(rows -> rows.tableSizes()));
     }
 
     /** Whether large batches of remote writes have come in the last moments. */

@@ -143,17 +143,6 @@ class SpilledBacklogTest {
     }
 
     @Test
-    void theScrubReadsOnlyWhatIsFlushed() {
-        receive(1);
-        store.flush();
-        List<Merged> flushed = TestReplica.export(reference);
-        receive(2);
-        try (View view = store.flushedView()) {
-            assertEquals(flushed, TestReplica.records(view.all(null)));
-        }
-    }
-
-    @Test
     void aViewKeepsTheFileThroughLaterFlushes() {
         receive(3);
         List<Merged> then = TestReplica.export(reference);

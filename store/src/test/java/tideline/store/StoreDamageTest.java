@@ -33,6 +33,7 @@ import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Blocks;
+import tideline.store.api.FileCheck;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotInstaller;
 import tideline.store.api.SnapshotReader;
@@ -126,12 +127,12 @@ class StoreDamageTest {
         try (RocksStore store = RocksStore.open(folder, lineage);
                 View view = store.view()) {
             Merged cached = view.get(TestReplica.key("r0"));
-            store.fileChecks().forEach(Runnable::run);
+            store.fileChecks().forEach(FileCheck::run);
 
             flip(files(".sst").getFirst(), Byte.SIZE * 100);
 
             assertEquals(cached, view.get(TestReplica.key("r0")));
-            assertThrows(StoreDamagedException.class, () -> store.fileChecks().forEach(Runnable::run));
+            assertThrows(StoreDamagedException.class, () -> store.fileChecks().forEach(FileCheck::run));
         }
     }
 
@@ -145,7 +146,7 @@ class StoreDamageTest {
             new TableEnds(folder).review();
             flip(table, Byte.SIZE * sound.length - 1);
 
-            store.fileChecks().forEach(Runnable::run);
+            store.fileChecks().forEach(FileCheck::run);
 
             assertEquals(List.of(), told);
             assertArrayEquals(sound, Files.readAllBytes(table));
@@ -158,7 +159,7 @@ class StoreDamageTest {
         try (RocksStore store = RocksStore.open(folder, lineage)) {
             flip(table, Byte.SIZE * (int) Files.size(table) - 1);
 
-            assertThrows(StoreDamagedException.class, () -> store.fileChecks().forEach(Runnable::run));
+            assertThrows(StoreDamagedException.class, () -> store.fileChecks().forEach(FileCheck::run));
         }
     }
 
@@ -172,7 +173,7 @@ class StoreDamageTest {
             flip(table, Byte.SIZE * sound.length - 1);
             flip(table, bitOfARow);
 
-            assertThrows(StoreDamagedException.class, () -> store.fileChecks().forEach(Runnable::run));
+            assertThrows(StoreDamagedException.class, () -> store.fileChecks().forEach(FileCheck::run));
 
             flip(table, bitOfARow);
             assertArrayEquals(sound, Files.readAllBytes(table));

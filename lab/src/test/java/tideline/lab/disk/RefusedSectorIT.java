@@ -60,7 +60,7 @@ class RefusedSectorIT {
             try (RocksStore store = RocksStore.open(folder, new Lineage())) {
                 new TableEnds(folder).review();
                 Files.createSymbolicLink(Path.of(args[1]), largestTableIn(folder));
-                store.fileChecks().forEach(Runnable::run);
+                store.fileChecks().forEach(file -> file.run());
             }
         }
     }

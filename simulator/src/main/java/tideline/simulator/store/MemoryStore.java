@@ -1,5 +1,6 @@
 package tideline.simulator.store;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -29,6 +30,7 @@ import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
 import tideline.store.api.Draft;
+import tideline.store.api.FileCheck;
 import tideline.store.api.PreparedSnapshot;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotCost;
@@ -51,6 +53,7 @@ public final class MemoryStore implements AuditedStore {
     private final Runnable touchDisk;
     private final CheckedWritePreparer standings;
     private final UpdatedFields updatedFields = new UpdatedFields();
+    private final List<FileCheck> files = new ArrayList<>();
     private StoreContents shown;
     private StoreContents flushed;
     private int openSnapshots;
@@ -210,6 +213,16 @@ public final class MemoryStore implements AuditedStore {
         openSnapshots++;
         return new MemorySnapshot(shown, request, scope(), lineage, () -> openSnapshots--)
                 .withLastChunkBad(isLastBlockBad);
+    }
+
+    /** It has none of its own. */
+    public void addFile(FileCheck file) {
+        files.add(file);
+    }
+
+    @Override
+    public List<FileCheck> fileChecks() {
+        return List.copyOf(files);
     }
 
     /** Every snapshot then fails just before its end. */

@@ -47,11 +47,6 @@ public interface Store extends AutoCloseable {
         return view();
     }
 
-    /** As {@link #view}, for a reader that only checks the files. It may leave out all that is not {@link #flushed}. */
-    default View flushedView() {
-        return view();
-    }
-
     /**
      * Makes writes of a writer's edits, with consecutive ticks from {@code first}. Each sees the edits before it, and
      * its stamp outranks all that came before it in its record. Changes nothing that is shown. On the local thread.
@@ -155,11 +150,8 @@ public interface Store extends AutoCloseable {
         return null;
     }
 
-    /**
-     * Each reads one of the store's files through, past any cache of the store's own, and throws {@link
-     * StoreDamagedException} if it is damaged. From any thread; they block.
-     */
-    default List<Runnable> fileChecks() {
+    /** One for each file, the oldest first. From any thread. */
+    default List<FileCheck> fileChecks() {
         return List.of();
     }
 

@@ -1,12 +1,16 @@
 package tideline.store.rocks;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -163,9 +167,8 @@ public final class DiskView {
     }
 
     /** The names of the database's tables now, which need not be those that this view reads. */
-    public List<String> tables() {
+    public Map<String, Long> tableSizes() {
         return db.getLiveFilesMetaData().stream()
-                .map(file -> file.fileName().replace("/", ""))
-                .toList();
+                .collect(toMap(file -> file.fileName().replace("/", ""), LiveFileMetaData::size));
     }
 }

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -19,6 +21,7 @@ import org.slf4j.LoggerFactory;
 import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FileTrees;
 import tideline.base.disk.SystemError;
+import tideline.store.api.FileCheck;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.StoreFailedException;
 import tideline.store.rocks.CompactionTuner.Threshold;
@@ -112,9 +115,13 @@ public final class RocksDatabase implements AutoCloseable {
     }
 
     /** See {@link tideline.store.api.Store#fileChecks}. */
-    public List<Runnable> tableChecks(Supplier<List<String>> liveTables) {
-        return liveTables.get().stream()
-                .<Runnable>map(table -> () -> check(table, liveTables))
+    public List<FileCheck> tableChecks(Supplier<Map<String, Long>> liveTables) {
+        return liveTables.get().entrySet().stream()
+                .map(table -> new FileCheck(
+                        Long.parseLong(table.getKey().replace(".sst", "")),
+                        table.getValue(),
+                        () -> check(table.getKey(), liveTables)))
+                .sorted(Comparator.comparingLong(FileCheck::number))
                 .toList();
     }
 
@@ -248,7 +255,7 @@ public final class RocksDatabase implements AutoCloseable {
         refCounted.release();
     }
 
-    private void check(String table, Supplier<List<String>> liveTables) {
+    private void check(String table, Supplier<Map<String, Long>> liveTables) {
         Path file = folder.resolve(table);
         RuntimeException failure = SuspectTables.damageIn(file);
         // A refusal may pass, but writing the same bytes again does no harm, and makes a disk replace a bad sector.
@@ -260,7 +267,7 @@ public final class RocksDatabase implements AutoCloseable {
             failure = new StoreDamagedException("the store has lost " + table).in(table);
         }
         // If it has been compacted meanwhile, its rows are in newer tables.
-        if (failure != null && liveTables.get().contains(table)) {
+        if (failure != null && liveTables.get().containsKey(table)) {
             throw reports.note(failure);
         }
     }

@@ -57,7 +57,7 @@ public final class Scrubber {
         divergences = new Divergences(env);
         ScrubProgress saved = ScrubProgress.load(env.storage().disk());
         logScrub = new LogScrub(env, logMaintenance, new ScrubThrottle(env, 31 / 64.0));
-        storeScrub = new StoreScrub(env, store, new ScrubThrottle(env, 32 / 64.0), saved);
+        storeScrub = new StoreScrub(env, new ScrubThrottle(env, 32 / 64.0), saved);
         client = new ComparisonClient(env, store, new ScrubThrottle(env, 1 / 64.0), divergences, saved);
         server = new ComparisonServer(env, store, divergences);
         saving = new ScrubThrottle(env, 1.0 / STEPS_BETWEEN_SAVES);

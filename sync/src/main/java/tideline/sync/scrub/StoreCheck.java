@@ -10,6 +10,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.record.Key;
+import tideline.store.api.FileCheck;
+import tideline.store.api.RecordCursor;
+import tideline.store.api.View;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 import tideline.sync.wire.Message.StoreChecked;
@@ -31,6 +34,9 @@ final class StoreCheck {
     private record Reading() implements Progress {}
 
     private record Done(long millis) implements Progress {}
+
+    /** @param last null at the end of the store */
+    private record Step(@Nullable Key last) {}
 
     private final Environment env;
     private final StoreReader store;
@@ -90,16 +96,28 @@ final class StoreCheck {
     private void readOn(@Nullable Key after) {
         isReading = true;
         int maxBytes = env.tuning().readBytes();
-        env.offloadOptional(
-                Lane.BULK, "scrubbing", () -> store.read(view -> StoreScrub.readStep(view, after, maxBytes)), read -> {
-                    Optional<StoreScrub.Step> step = read.flatMap(attempt -> attempt);
-                    isReading = false;
-                    if (step.isPresent() && step.get().last() instanceof Key last) {
-                        readOn(last);
-                    } else if (step.isPresent()) {
-                        checkFiles();
-                    }
-                });
+        env.offloadOptional(Lane.BULK, "scrubbing", () -> store.read(view -> readStep(view, after, maxBytes)), read -> {
+            Optional<Step> step = read.flatMap(attempt -> attempt);
+            isReading = false;
+            if (step.isPresent() && step.get().last() instanceof Key last) {
+                readOn(last);
+            } else if (step.isPresent()) {
+                checkFiles();
+            }
+        });
+    }
+
+    private static Step readStep(View view, @Nullable Key after, int maxBytes) {
+        long sizeBytes = 0;
+        try (RecordCursor cursor = view.all(after)) {
+            while (cursor.next()) {
+                sizeBytes += Math.max(HashedRange.LEAST_BYTES, cursor.stored().readThrough());
+                if (sizeBytes >= maxBytes) {
+                    return new Step(cursor.key());
+                }
+            }
+        }
+        return new Step(null);
     }
 
     /** Some of the records may have come from the store's cache, which a restart would empty. */
@@ -111,10 +129,10 @@ final class StoreCheck {
         });
     }
 
-    private void runNext(Iterator<Runnable> checks) {
+    private void runNext(Iterator<FileCheck> checks) {
         isReading = checks.hasNext();
         if (isReading) {
-            env.runRetryable(Lane.BULK, "scrubbing", checks.next(), passed -> {
+            env.runRetryable(Lane.BULK, "scrubbing", checks.next().read(), passed -> {
                 isReading = false;
                 if (passed) {
                     runNext(checks);

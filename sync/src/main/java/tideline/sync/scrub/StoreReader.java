@@ -2,7 +2,6 @@ package tideline.sync.scrub;
 
 import java.util.Optional;
 import java.util.function.Function;
-import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.api.View;
 import tideline.sync.host.Environment;
@@ -11,11 +10,7 @@ import tideline.sync.host.Environment;
 record StoreReader(Environment env) {
     /** Empty if the store is damaged. */
     <T> Optional<T> read(Function<View, T> reading) {
-        return read(Store::view, reading);
-    }
-
-    <T> Optional<T> read(Function<Store, View> open, Function<View, T> reading) {
-        try (View view = open.apply(env.store())) {
+        try (View view = env.store().view()) {
             return Optional.of(reading.apply(view));
         } catch (StoreDamagedException found) {
             env.storeHealth().note(found);

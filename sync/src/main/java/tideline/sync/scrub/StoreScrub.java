@@ -1,48 +1,41 @@
 package tideline.sync.scrub;
 
-import org.jspecify.annotations.Nullable;
-import tideline.record.Key;
-import tideline.store.api.RecordCursor;
-import tideline.store.api.Store;
-import tideline.store.api.View;
+import java.util.List;
+import tideline.store.api.FileCheck;
+import tideline.store.api.StoreDamagedException;
 import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 
-/** Reads the store in order of key, over and over, which has it verify the checksum of every block. */
+/**
+ * Verifies the checksums of the store's files, oldest first, over and over. It unpacks no record, which would cost ten times
+ * as much. A record that passes its checksum and is wrong all the same is left to the comparison.
+ */
 final class StoreScrub {
-    /** @param last null at the end of the store */
-    record Step(@Nullable Key last, long sizeBytes) {}
+    private record Step(FilePosition reached, long sizeBytes) {}
 
     private final Environment env;
-    private final StoreReader store;
     private final ScrubThrottle throttle;
-    private @Nullable Key after;
+    private FilePosition position;
     private long completedMillis;
     private long checkedBytes;
 
-    StoreScrub(Environment env, StoreReader store, ScrubThrottle throttle, ScrubProgress saved) {
+    StoreScrub(Environment env, ScrubThrottle throttle, ScrubProgress saved) {
         this.env = env;
-        this.store = store;
         this.throttle = throttle;
-        after = saved.scrubbed();
+        position = saved.scrubbed();
         completedMillis = saved.completedMillis();
         throttle.restFor(throttle.pauseBytes());
     }
 
     void advance() {
         if (throttle.isDue()) {
-            Key from = after;
-            int maxBytes = env.tuning().readBytes();
-            throttle.step(
-                    Lane.BULK,
-                    () -> store.read(Store::flushedView, view -> readStep(view, from, maxBytes)),
-                    step -> step.map(this::onRead).orElse(throttle.pauseBytes()));
+            FilePosition from = position;
+            throttle.step(Lane.BULK, () -> checkFileAfter(from), this::onChecked);
         }
     }
 
-    @Nullable
-    Key position() {
-        return after;
+    FilePosition position() {
+        return position;
     }
 
     /** The wall time at which a pass last ended, or 0. */
@@ -54,26 +47,31 @@ final class StoreScrub {
         return checkedBytes;
     }
 
-    private long onRead(Step step) {
-        after = step.last();
+    private Step checkFileAfter(FilePosition from) {
+        List<FileCheck> files = env.store().fileChecks();
+        long lastFile = from.file() > 0 || files.isEmpty()
+                ? from.lastFile()
+                : files.getLast().number();
+        for (FileCheck file : files) {
+            if (file.number() > from.file() && file.number() <= lastFile) {
+                try {
+                    file.run();
+                } catch (StoreDamagedException found) {
+                    env.storeHealth().note(found);
+                }
+                return new Step(new FilePosition(file.number(), lastFile), file.sizeBytes());
+            }
+        }
+        return new Step(FilePosition.START, 0);
+    }
+
+    private long onChecked(Step step) {
+        position = step.reached();
         checkedBytes += step.sizeBytes();
-        if (after != null) {
+        if (position.file() > 0) {
             return step.sizeBytes();
         }
         completedMillis = env.loop().wallMillis();
-        return step.sizeBytes() + throttle.pauseBytes();
-    }
-
-    static Step readStep(View view, @Nullable Key after, int maxBytes) {
-        long sizeBytes = 0;
-        try (RecordCursor cursor = view.all(after)) {
-            while (cursor.next()) {
-                sizeBytes += Math.max(HashedRange.LEAST_BYTES, cursor.stored().readThrough());
-                if (sizeBytes >= maxBytes) {
-                    return new Step(cursor.key(), sizeBytes);
-                }
-            }
-        }
-        return new Step(null, sizeBytes);
+        return throttle.pauseBytes();
     }
 }

@@ -9,6 +9,7 @@ import static tideline.record.Merge.KEEP;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -21,6 +22,7 @@ import tideline.simulator.scripted.Script;
 import tideline.simulator.store.MemoryStore;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
+import tideline.store.api.FileCheck;
 import tideline.sync.model.KeyInterval;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaState;
@@ -150,6 +152,42 @@ class ScrubTest extends Script {
         fleet.runUntil(() -> !asked.isEmpty());
 
         assertNotNull(asked.getFirst().after());
+    }
+
+    @RepeatedTest(1)
+    void aPassOverTheStoresFilesKeepsToItsRateAndEndsThoughMoreAreMade() {
+        List<Integer> checked = new ArrayList<>();
+        addFiles(1, 3, checked);
+        fleet.runUntil(() -> !checked.isEmpty());
+        addFiles(4, 5, checked);
+
+        fleet.runFor(ofSeconds(1));
+        assertEquals(List.of(1), checked);
+
+        fleet.runUntil(() -> checked.size() == 8);
+        assertEquals(List.of(1, 2, 3, 1, 2, 3, 4, 5), checked);
+    }
+
+    @RepeatedTest(1)
+    void aRestartGoesOnFromTheFileThatWasReached() {
+        List<Integer> checked = new ArrayList<>();
+        addFiles(1, 100, checked);
+        fleet.runUntil(() -> checked.size() == 20);
+        train.kill();
+        checked.clear();
+
+        train.start();
+        addFiles(1, 100, checked);
+        fleet.runUntil(() -> !checked.isEmpty());
+
+        assertTrue(checked.getFirst() > 10 && checked.getFirst() <= 21, checked::toString);
+    }
+
+    /** Each takes two seconds of the store's half of the rate. */
+    private void addFiles(int first, int last, List<Integer> checked) {
+        var store = (MemoryStore) train.process().store();
+        IntStream.rangeClosed(first, last)
+                .forEach(file -> store.addFile(new FileCheck(file, BYTES_PER_SECOND, () -> checked.add(file))));
     }
 
     private void assertBothNameTheQuietRecord() {
