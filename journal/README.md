@@ -48,6 +48,8 @@ What older pages call a *removal* is now a tombstone.
 - [Records larger than memory](large-records.md)
 - [Reclaiming removals](reclaiming.md)
 - [Users, roles and tokens](users.md)
+- [Rules and history](rules-and-history.md)
+- [Replacing only what a client saw](replaces.md)
 - [Sending a train only its scope](scopes.md)
 - [An index of the log by key, for scoped backlogs](range-index.md)
 - [What a scoped train answers](scoped-api.md)

@@ -12,9 +12,11 @@ import type {
   BatchLine,
   Body,
   MergeOptions,
+  PastWrite,
   Patch,
   RangeOptions,
   ReadOptions,
+  Rules,
   Saved,
   SaveOptions,
   ScanOptions,
@@ -22,7 +24,17 @@ import type {
   WriteOptions,
 } from "./types.js";
 import type { Update } from "./update.js";
-import { isOnPeer, MERGE_OPTIONS, save, SAVE_OPTIONS, sendOnce, waitingToWrite } from "./writes.js";
+import {
+  change,
+  type ChangeOptions,
+  checked,
+  isOnPeer,
+  MERGE_OPTIONS,
+  save,
+  SAVE_OPTIONS,
+  sendOnce,
+  waitingToWrite,
+} from "./writes.js";
 
 type Count = components["schemas"]["QueryCount"];
 type IndexRequest = {
@@ -42,7 +54,7 @@ const LIVE_SILENCE_MILLIS = 30_000;
 /** But not while it waits for its condition, and on an earlier release, not during a scan that may take minutes. */
 const LIVE_OPENING_MILLIS = 300_000;
 
-/** The records of one collection. `T` is what you expect their bodies to be: the replica does not check it. */
+/** The records of one collection. `T` is what you expect their bodies to be: a replica checks only the schema in `putRules`. */
 export class Collection<T extends object = Body> {
   readonly #http: Http;
   readonly #openStream: OpenStream;
@@ -102,6 +114,38 @@ export class Collection<T extends object = Body> {
       return answerTo(this.#http.GET("/v1/records/{collection}", { params, signal }), signal);
     };
     return paged(page, options.after) as AsyncGenerator<Stored<T>, void>;
+  }
+
+  /** Every write that was made to a record while its collection kept history. Oldest first, fetched as you go. */
+  history(id: string, options: ReadOptions = {}): AsyncGenerator<PastWrite, void> {
+    const { signal } = options;
+    return paged(async (after) => {
+      const path = checked({ collection: this.name, id });
+      const params = { path, query: { after, limit: PAGE_RECORDS, ...waiting(options) } };
+      const call = this.#http.GET("/v1/records/{collection}/{id}/history", { params, signal });
+      const { writes, next } = (await answerTo(call, signal)).data;
+      return { data: { records: writes, next } };
+    });
+  }
+
+  /** Erases the history that this replica has of a record, from every replica. Needs admin access. */
+  eraseHistory(id: string, options: ChangeOptions = {}): Promise<Saved> {
+    return change(this.#http, { collection: this.name, id }, options, (request) =>
+      this.#http.DELETE("/v1/records/{collection}/{id}/history", request),
+    );
+  }
+
+  async rules(options: ReadOptions = {}): Promise<Rules> {
+    const { signal } = options;
+    const params = { path: checked({ collection: this.name }), query: waiting(options) };
+    return (await answerTo(this.#http.GET("/v1/collections/{collection}", { params, signal }), signal)).data;
+  }
+
+  /** Replaces the collection's rules for the whole fleet. Needs admin access, and a depot. */
+  putRules(rules: Rules, options: ChangeOptions = {}): Promise<Saved> {
+    return change(this.#http, { collection: this.name }, options, (request) =>
+      this.#http.PUT("/v1/collections/{collection}", { ...request, body: rules }),
+    );
   }
 
   /** One page of the matches, read at one instant. Pass its `bookmark` in the same query for the next. */

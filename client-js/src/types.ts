@@ -13,6 +13,8 @@ export type RoleRights = Schemas["RoleRights"];
 export type UserRole = Schemas["UserRole"];
 export type Token = Schemas["Token"];
 export type Me = Schemas["Me"];
+export type Rules = Schemas["Rules"];
+export type PastWrite = Schemas["PastWrite"];
 
 /** The value that stands for a file in a record. */
 export type FileReference = Schemas["FileReference"];

@@ -1,19 +1,7 @@
 import { isMissing } from "./errors.js";
 import { answerTo, type Http, requireKnown, waiting } from "./http.js";
-import type {
-  BatchOptions,
-  ReadOptions,
-  Rights,
-  RoleRights,
-  Saved,
-  SaveOptions,
-  Token,
-  User,
-  UserRole,
-} from "./types.js";
-import { isOnPeer, SAVE_OPTIONS, sendOnce, waitingToWrite } from "./writes.js";
-
-type ChangeOptions = SaveOptions & Pick<BatchOptions, "idempotencyKey" | "keyCreated">;
+import type { ReadOptions, Rights, RoleRights, Saved, SaveOptions, Token, User, UserRole } from "./types.js";
+import { change, type ChangeOptions, checked, isOnPeer, SAVE_OPTIONS, waitingToWrite } from "./writes.js";
 
 /** If nothing `existed` at this depot, the removal still covers what was made elsewhere meanwhile. */
 type Removed = Saved & { existed: boolean };
@@ -102,36 +90,10 @@ export class Users {
   }
 }
 
-async function change<Path extends Record<string, string>, T>(
-  http: Http,
-  path: Path,
-  options: ChangeOptions,
-  send: (request: {
-    params: { path: Path; query: ReturnType<typeof waitingToWrite>; header: { "Idempotency-Key": string } };
-    signal?: AbortSignal;
-  }) => Promise<{ data?: T; error?: unknown; response: Response }>,
-): Promise<T & { onPeer: boolean }> {
-  requireKnown(options, [...SAVE_OPTIONS, "idempotencyKey", "keyCreated"]);
-  const params = { path: checked(path), query: waitingToWrite(options) };
-  const { data, response } = await sendOnce(http, options, (header) =>
-    send({ params: { ...params, header }, signal: options.signal }),
-  );
-  return { ...data, onPeer: isOnPeer(options, response) };
-}
-
 const reading = (name: string, options: ReadOptions) => ({
   params: { path: checked({ name }), query: waiting(options) },
   signal: options.signal,
 });
-
-/** A URL would drop such a segment, and so revoking the token ".." would remove its user. */
-function checked<Path extends Record<string, string>>(path: Path): Path {
-  for (const part of Object.values<unknown>(path)) {
-    if (typeof part !== "string" || ["", ".", ".."].includes(part))
-      throw new RangeError(`"${String(part)}" is not a name or an id`);
-  }
-  return path;
-}
 
 /** JSON would turn it into null, which means never. */
 function requireFinite(expiry: number | undefined) {

@@ -33,6 +33,35 @@ export async function save(http: Http, lines: readonly BatchLine[], options: Bat
   return { tags: data.tags, onPeer: isOnPeer(options, response), ...(isOutside && { outsideScope: true }) };
 }
 
+export type ChangeOptions = SaveOptions & Pick<BatchOptions, "idempotencyKey" | "keyCreated">;
+
+/** A keyed write of something other than a record. */
+export async function change<Path extends Record<string, string>, T>(
+  http: Http,
+  path: Path,
+  options: ChangeOptions,
+  send: (request: {
+    params: { path: Path; query: ReturnType<typeof waitingToWrite>; header: { "Idempotency-Key": string } };
+    signal?: AbortSignal;
+  }) => Promise<{ data?: T; error?: unknown; response: Response }>,
+): Promise<T & { onPeer: boolean }> {
+  requireKnown(options, [...SAVE_OPTIONS, "idempotencyKey", "keyCreated"]);
+  const params = { path: checked(path), query: waitingToWrite(options) };
+  const { data, response } = await sendOnce(http, options, (header) =>
+    send({ params: { ...params, header }, signal: options.signal }),
+  );
+  return { ...data, onPeer: isOnPeer(options, response) };
+}
+
+/** A URL would drop such a segment, and so revoking the token ".." would remove its user. */
+export function checked<Path extends Record<string, string>>(path: Path): Path {
+  for (const part of Object.values<unknown>(path)) {
+    if (typeof part !== "string" || ["", ".", ".."].includes(part))
+      throw new RangeError(`"${String(part)}" is not a name or an id`);
+  }
+  return path;
+}
+
 /** A slow answer makes a key look older than it is, which matters just after the replica's start. */
 const MOST_SENDS = 4;
 

@@ -33,7 +33,7 @@ const NOT_NEEDED: Record<string, RegExp> = {
   "these are for people and monitors": /^get(Metrics|Health|OpenApi|Page)$/,
   "only `tideline import` sends salvaged writes": /^writeBatch (salvaged|written_by)$/,
   "a feed resumes by `from`, which a WebSocket can send too": /^followChanges Last-Event-ID$/,
-  "the client pages by itself": /^listConflicts (after|limit)$/,
+  "the client pages by itself": /^(listConflicts (after|limit)|getHistory after)$/,
   "a count has no page": /^(query|liveQuery)\+count (sort|fields|limit|bookmark)$/,
 };
 
@@ -94,6 +94,10 @@ function everyCall(replica: Tideline): Promise<unknown>[] {
     notes.put("1", {}, { ...write, merge: "latest", resolves: [], replaces: [], ifMatch: "e", idempotencyKey: "k" }),
     notes.delete("1", { idempotencyKey: "k2", keyCreated: new Date() }),
     replica.batch([{ op: "patch", collection: "notes", id: "1", nulls: [], merge: "keep", if_none_match: "*" }]),
+    notes.history("1", read).next(),
+    notes.eraseHistory("1", keyed("erase")),
+    notes.rules(read),
+    notes.putRules({ schema: {}, append_only: true, history: true }, keyed("rules")),
     notes.putIndex("i", ["a"], write),
     notes.deleteIndex("i", write),
     replica.conflicts({ ...many, collection: "notes" }).next(),

@@ -35,7 +35,9 @@ import tideline.cli.data.ImportCommand;
 import tideline.cli.data.IndexCommand;
 import tideline.cli.data.MirrorCommand;
 import tideline.cli.data.QueryCommand;
+import tideline.cli.data.RecordHistoryCommand;
 import tideline.cli.data.RoleCommand;
+import tideline.cli.data.RulesCommand;
 import tideline.cli.data.ScanCommand;
 import tideline.cli.data.StatusCommand;
 import tideline.cli.data.UserCommand;
@@ -81,6 +83,8 @@ public final class TidelineCommand {
             ScanCommand.class,
             QueryCommand.class,
             IndexCommand.class,
+            RulesCommand.class,
+            RecordHistoryCommand.class,
             UserCommand.class,
             RoleCommand.class,
             ConflictsCommand.class,

@@ -47,7 +47,18 @@ record Reads(Http http, Wait condition, boolean isWithinScope) {
         }
     }
 
-    private record Listed(List<Shown> records, @Nullable String next) {}
+    private interface Paged<T> {
+        List<T> records();
+
+        @Nullable
+        String next();
+    }
+
+    private record Listed(List<Shown> records, @Nullable String next) implements Paged<Shown> {}
+
+    private record History(
+            @JsonProperty("writes") List<PastWrite> records,
+            @Nullable String next) implements Paged<PastWrite> {}
 
     private record Question(
             String collection,
@@ -115,6 +126,10 @@ record Reads(Http http, Wait condition, boolean isWithinScope) {
     Stream<Stored<Json>> scan(String collection, Range range) {
         Target target = overMany("records", collection).with("prefix", range.prefix());
         return pages(target, range.after(), range.limit()).map(shown -> shown.in(collection, null));
+    }
+
+    Stream<PastWrite> history(String collection, String id) {
+        return pages(Target.of("records", collection, id, "history"), null, Long.MAX_VALUE, History.class);
     }
 
     Page<Json> page(String collection, Query query) {
@@ -196,11 +211,15 @@ record Reads(Http http, Wait condition, boolean isWithinScope) {
     }
 
     private Stream<Shown> pages(Target target, @Nullable String after, long limit) {
+        return pages(target, after, limit, Listed.class);
+    }
+
+    private <T, P extends Paged<T>> Stream<T> pages(Target target, @Nullable String after, long limit, Class<P> type) {
         Target sized = target.with("limit", Math.min(limit, PAGE_RECORDS));
         return Stream.iterate(
-                        Optional.of(read(sized.with("after", after), Listed.class)),
+                        Optional.of(read(sized.with("after", after), type)),
                         Optional::isPresent,
-                        page -> page.map(Listed::next).map(next -> read(sized.with("after", next), Listed.class)))
+                        page -> page.map(Paged::next).map(next -> read(sized.with("after", next), type)))
                 .flatMap(page -> page.orElseThrow().records().stream())
                 .limit(limit);
     }

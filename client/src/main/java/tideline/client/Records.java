@@ -99,6 +99,43 @@ public final class Records<T> {
         return typed(reads.conflicts(collection));
     }
 
+    /** Every write that was made to a record while its collection kept history, oldest first. It is fetched in pages. */
+    public Stream<PastWrite> history(String id) {
+        return reads.history(collection, id);
+    }
+
+    /** Erases the history that this replica has of a record, from every replica. Needs admin access. */
+    public Tag eraseHistory(String id) {
+        return delete(
+                        Target.of("records", collection, id, "history"),
+                        reads.condition().forWrite())
+                .last();
+    }
+
+    public Saved eraseHistoryThrough(String id, Duration timeout) {
+        return delete(
+                Target.of("records", collection, id, "history"),
+                reads.condition().forPeer(timeout));
+    }
+
+    public Rules rules() {
+        return reads.read(Target.of("collections", collection), Rules.class);
+    }
+
+    /** Replaces the collection's rules for the whole fleet. Needs admin access, and a depot. */
+    public Tag putRules(Rules rules) {
+        return put(
+                        Target.of("collections", collection),
+                        rules,
+                        reads.condition().forWrite())
+                .last();
+    }
+
+    public Saved putRulesThrough(Rules rules, Duration timeout) {
+        return put(
+                Target.of("collections", collection), rules, reads.condition().forPeer(timeout));
+    }
+
     /** Defines an index for the whole fleet. List first the fields that queries fix, then the one that they sort by. */
     public Tag putIndex(String name, List<String> fields) {
         return putIndex(name, fields, reads.condition().forWrite()).last();
@@ -274,24 +311,20 @@ public final class Records<T> {
     }
 
     private Saved putIndex(String name, List<String> fields, Wait wait) {
-        Json definition = Json.of(Map.of("fields", fields));
-        return reads.http()
-                .saved(
-                        reads.http()
-                                .send(
-                                        "PUT",
-                                        Target.of("indexes", collection, name),
-                                        wait,
-                                        definition,
-                                        replica.idempotencyKey()),
-                        wait);
+        return put(Target.of("indexes", collection, name), Map.of("fields", fields), wait);
     }
 
     private Saved deleteIndex(String name, Wait wait) {
-        return reads.http()
-                .saved(
-                        reads.http().delete(Target.of("indexes", collection, name), wait, replica.idempotencyKey()),
-                        wait);
+        return delete(Target.of("indexes", collection, name), wait);
+    }
+
+    private Saved put(Target target, Object body, Wait wait) {
+        Http http = reads.http();
+        return http.saved(http.send("PUT", target, wait, Json.of(body), replica.idempotencyKey()), wait);
+    }
+
+    private Saved delete(Target target, Wait wait) {
+        return reads.http().saved(reads.http().delete(target, wait, replica.idempotencyKey()), wait);
     }
 
     private Optional<Tag> attempt(Edit conditional) {

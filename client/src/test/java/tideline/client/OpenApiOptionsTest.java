@@ -35,7 +35,7 @@ class OpenApiOptionsTest {
             "each edit has its own rule", "writeBatch \\?merge",
             "these are for people and monitors", "get(Metrics|Health|OpenApi|Page)",
             "only a browser needs tickets", "issueTicket|.* \\?ticket",
-            "the client pages by itself", "listConflicts \\?after");
+            "the client pages by itself", "(listConflicts|getHistory) \\?after");
 
     private final JsonNode api;
 
@@ -49,9 +49,9 @@ class OpenApiOptionsTest {
         Records<Json> notes = replica.records("notes", Json.class);
         Query query = Query.ALL.ascending("a").only(List.of("a")).following("b").orAnyConflict();
         Edit edit = Edit.patch("notes", "1", Map.of()).keepingNull(List.of("a")).resolving(List.of(new Tag("a:1:1")));
-        FileField photo = replica.withIdempotencyKey("k", Instant.now())
-                .records("notes", Json.class)
-                .file("1", "photo");
+        Records<Json> keyedNotes =
+                replica.withIdempotencyKey("k", Instant.now()).records("notes", Json.class);
+        FileField photo = keyedNotes.file("1", "photo");
         Upload upload = Upload.of(new byte[0], "image/png").resolving(List.of(new Tag("a:1:1")));
         Users users = replica.withIdempotencyKey("k").users().through(second);
         return List.of(
@@ -66,6 +66,10 @@ class OpenApiOptionsTest {
                 () -> notes.deleteIndexThrough("i", second),
                 () -> replica.withIdempotencyKey("k", Instant.now())
                         .writeThrough(List.of(edit.ifUnchanged("e")), second),
+                () -> notes.history("1").close(),
+                () -> keyedNotes.eraseHistoryThrough("1", second),
+                notes::rules,
+                () -> keyedNotes.putRulesThrough(new Rules(Json.parse("{}"), true, true), second),
                 () -> replica.write(edit.ifAbsent().replacing(List.of())),
                 () -> replica.writeSalvaged(List.of("{\"salvaged\":{},\"written_by\":\"ann\"}")),
                 () -> replica.changes(ChangeFeed.OLDEST, "notes").close(),

@@ -1,7 +1,9 @@
 package tideline.query;
 
+import com.fasterxml.jackson.core.JsonToken;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Limit;
 
@@ -9,7 +11,7 @@ import tideline.base.budget.Limit;
  * A client's regular expression. RE2/J matches in time proportional to the text's length times the pattern's size, but
  * it guards neither of those, and cannot be interrupted. This does both.
  */
-final class Regex {
+public final class Regex {
     private static final Pattern COUNTED_REPEAT = Pattern.compile("(\\)|\\\\E)?\\{(?:[0-9]+,)?([0-9]{1,4}),?\\}");
 
     /** {@link #mostSteps} can be far too high, so whatever is within this is compiled and then measured. */
@@ -37,6 +39,14 @@ final class Regex {
     private Regex(Pattern pattern, int size) {
         this.pattern = pattern;
         this.size = size;
+    }
+
+    /**
+     * @param place names it in a complaint
+     * @throws BadQueryException if it is faulty or too large
+     */
+    public static Regex of(String text, String place) {
+        return parse(new InputNode(place, "", JsonToken.VALUE_STRING, text, JsonValue.NULL, List.of()), null);
     }
 
     static Regex parse(InputNode source, @Nullable InputNode options) {
@@ -72,12 +82,12 @@ final class Regex {
     }
 
     /** What counts towards {@link Limit#REGEX_SIZE}. */
-    int size() {
+    public int size() {
         return size;
     }
 
     /** @param requireWanted is run now and then, and may throw */
-    boolean isFoundIn(String text, Runnable requireWanted) {
+    public boolean isFoundIn(String text, Runnable requireWanted) {
         return pattern.matcher(new WatchedText(text, requireWanted)).find();
     }
 

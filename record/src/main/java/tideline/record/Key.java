@@ -10,8 +10,11 @@ public record Key(String collection, String id) {
     public static final int MAX_COLLECTION_BYTES = 64;
     public static final int MAX_ID_BYTES = 256;
 
-    /** Holds the users and roles. It is no {@linkplain #isCollection name that a client can give}. */
+    /** Holds what only depots may write: the users, the roles and the collections' rules. */
     public static final String USERS = "_users";
+
+    /** Holds the entries of all records' histories, under {@link HistoryKeys}. */
+    public static final String HISTORY = "_history";
 
     /** Holds the definitions of indexes. */
     public static final String INDEXES = "tideline-indexes";
@@ -33,7 +36,12 @@ public record Key(String collection, String id) {
 
     /** Whether a log or a store may have a collection of this name. */
     public static boolean isStoredCollection(String name) {
-        return isCollection(name) || name.equals(USERS);
+        return isCollection(name) || isInternal(name);
+    }
+
+    /** No client can give such a name, and it sorts before all that they can. */
+    public static boolean isInternal(String collection) {
+        return collection.equals(USERS) || collection.equals(HISTORY);
     }
 
     private static boolean isLetter(int c) {

@@ -41,6 +41,7 @@ import tideline.server.api.call.ScopeStatus;
 import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.records.OwedByCopies;
 import tideline.server.api.records.PutsWhileRestoring;
+import tideline.server.api.rules.RuleDirectory;
 import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
 import tideline.server.http.BodyBudget;
@@ -222,6 +223,7 @@ public final class Server implements AutoCloseable {
                 new PutsWhileRestoring(folder.putsWhileRestoring(), replica::restoringSpell),
                 guard::tokens,
                 new UserDirectory(stored.store(), () -> replica.state() == ReplicaState.RESTORING, replica::noteDamage),
+                new RuleDirectory(stored.store(), replica::noteDamage),
                 new BackupCall(blockingReplica, blockingFiles, guard::revocationsToBackUp),
                 new Metrics(this::vitals),
                 answers);

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.ByteBuffer;
@@ -628,6 +629,36 @@ class RecoveryFromDamageTest {
                 train.call("POST", "/v1/batch", printed).expect(200);
                 var record = train.get(path + "?allow_partial=true").json();
                 assertEquals("{\"a\":3} {}", record.get("body") + " " + record.get("conflicts"));
+            }
+        }
+    }
+
+    @Test
+    void aStrandedWriteComesBackWithItsOneEntryOfHistory() throws Exception {
+        String path = "/v1/records/c/1";
+        try (var depot = TestServer.depot(dir, "depot")) {
+            depot.put("/v1/collections/c", "{\"history\":true}").expect(200);
+            try (var train = train(depot.listenAddress())) {
+                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+            }
+            JsonNode before;
+            try (var train = train(NOBODY)) {
+                write(train, 11, "");
+                train.put(path, "{\"a\":1}").expect(200);
+                before = train.get(path + "/history").json().get("writes");
+            }
+            loseFlushes();
+            spoil(file(FIRST_SEGMENT), 50);
+            train(NOBODY).close();
+
+            String printed = printed();
+            try (var train = train(depot.listenAddress())) {
+                acceptLoss(train);
+                train.call("POST", "/v1/batch", printed).expect(200);
+                assertEquals(1, before.size());
+                assertEquals(
+                        before,
+                        train.get(path + "/history?allow_partial=true").json().get("writes"));
             }
         }
     }

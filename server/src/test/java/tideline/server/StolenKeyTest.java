@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
+import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.log.outbox.Parcel;
 import tideline.record.Edit;
@@ -32,6 +34,7 @@ import tideline.server.Config.Security;
 import tideline.server.api.auth.Principal;
 import tideline.server.api.auth.Rights;
 import tideline.server.api.auth.UserToken;
+import tideline.server.api.rules.CollectionRules;
 import tideline.server.backup.BackupReader;
 import tideline.server.certs.CertificateAuthority;
 import tideline.server.certs.CertificateTerms;
@@ -262,6 +265,44 @@ class StolenKeyTest {
             eventually(
                     "eve is an admin",
                     () -> depot.call("GET", "/v1/users", "", asEve).status() == 200);
+            assertEquals(
+                    0,
+                    depot.storage().store().applied().headTick(clockOfThief(2).id()));
+        }
+    }
+
+    @Test
+    void aThiefLiftsNoRuleByAStreamAParcelOrASnapshot() throws Exception {
+        try (var depot = start("depot-1", Role.DEPOT)) {
+            Tag last = saveWhenCurrent(depot);
+            depot.put("/v1/collections/notes", "{\"append_only\":true}").expect(200);
+            long later = Stamps.next(0, System.currentTimeMillis() + 1_000);
+            LongFunction<Write> lifting = clock -> new Write(
+                    new Tag(clockOfThief(clock).id(), 1),
+                    later,
+                    Op.PUT,
+                    Merge.LATEST,
+                    CollectionRules.keyOf("notes"),
+                    List.of(),
+                    List.of());
+            Path key = issue("stolen");
+            assertFalse(isParcelKept(depot, lifting.apply(1), last, false));
+            try (var thief = new Forger(depot, key)) {
+                thief.sendSnapshotOf(lifting.apply(2), clockOfThief(2));
+            }
+            try (var thief = new Forger(depot, key)) {
+                thief.push(List.of(thief.blockOf(List.of(lifting.apply(3))).bytes()));
+                thief.awaitRequestForSignature();
+            }
+            depot.put(note("a"), "{}").expect(409);
+
+            // The control, which shows that the forgery is well formed.
+            depot.call("POST", "/v1/accept-loss?trust=stolen", "").expect(200);
+            try (var carrier = new Forger(depot, key)) {
+                assertTrue(carrier.upload(
+                        carrier.blockOf(List.of(lifting.apply(3))).bytes()));
+            }
+            eventually("the rule is lifted", () -> depot.put(note("a"), "{}").status() == 200);
             assertEquals(
                     0,
                     depot.storage().store().applied().headTick(clockOfThief(2).id()));

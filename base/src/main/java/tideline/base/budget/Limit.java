@@ -49,6 +49,25 @@ public enum Limit {
     USER_ROLES(16, 400, "A user may have %s roles. Combine some."),
     USER_TOKENS(1_000, 409, "A user may have %s tokens. Revoke some."),
 
+    RULED_COLLECTIONS(256, 409, "A fleet may have rules for %s collections. Clear some first."),
+    RULES_BYTES(64 << 10, 413, "A collection's rules may have %s bytes. Shorten the schema."),
+    SCHEMA_REGEX_SIZE(20_000, 400, "A schema's patterns may have a size of %s between them. Use fewer."),
+    SCHEMA_DEPTH(
+            200,
+            422,
+            "A check may be inside %s parts of a schema at once. Flatten the record, or mend a $ref that loops."),
+    SCHEMA_NUMBER_DIGITS(1_000, 422, "A schema can check numbers of up to %s digits, written out. Use a string."),
+    RULED_RECORD_BYTES(
+            2 << 20,
+            413,
+            "A write that is checked against its record needs that record, with its conflicts, to be within %s bytes."
+                    + " Use smaller records."),
+    RULE_CHECK_SECONDS(
+            3,
+            422,
+            "Checking one request against its rules may take %s seconds of processor time."
+                    + " Split the request, or simplify the schema."),
+
     UPDATE_CHANGES(50_000, 413, "A request may make %s changes to counters and sets. Split it."),
     UPDATED_NAME_BYTES(256, 400, "The name of a counter or a set may have %s bytes. Shorten it."),
     SET_BYTES(

@@ -7,8 +7,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tideline.client.Json;
-import tideline.client.Stored;
 import tideline.client.Tag;
 import tideline.client.Tideline;
 
@@ -50,9 +48,9 @@ abstract class ReadCommand extends DataCommand {
                 });
     }
 
-    final void printAll(Stream<Stored<Json>> records, Function<Stored<Json>, String> forPeople) throws IOException {
+    final <T> void printAll(Stream<T> records, Function<T, String> forPeople) throws IOException {
         for (var each = records.iterator(); each.hasNext(); ) {
-            Stored<Json> record = each.next();
+            T record = each.next();
             print(record, forPeople.apply(record));
         }
     }

@@ -21,9 +21,9 @@ import tideline.record.Key;
 public record Mention(Key key, long[] shortHashes, @Nullable FileId file) {
     private static final Pattern HASH = Pattern.compile(FileReference.HASH_PREFIX + "([0-9a-f]{16})");
 
-    /** Adds to the list if the value, which is that part of the text, names any file. */
+    /** Adds to the list if the value, which is that part of the text, names any file. History keeps no file's bytes. */
     static void collect(Key key, byte[] text, int offset, int length, List<Mention> found) {
-        if (mayBeIn(text, offset, length)) {
+        if (!key.collection().equals(Key.HISTORY) && mayBeIn(text, offset, length)) {
             byte[] json = Arrays.copyOfRange(text, offset, offset + length);
             long[] hashes = HASH.matcher(new String(json, ISO_8859_1))
                     .results()

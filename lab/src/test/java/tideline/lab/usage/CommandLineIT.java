@@ -162,6 +162,24 @@ class CommandLineIT {
     }
 
     @Test
+    void rulesRefuseAnImportAndAHistoryIsListedAndErased() throws Exception {
+        Path schema = Files.writeString(folder.resolve("schema.json"), "{\"required\":[\"result\"]}");
+        assertEquals(
+                0, exitCode(GuardedDepot.ADMIN_TOKEN, "rules", "put", "checks", "--schema=" + schema, "--history"));
+        assertTrue(tideline("rules", "get", "checks", "--json").out().contains("\"history\":true"));
+        Path lines = Files.writeString(
+                folder.resolve("checks.ndjson"), "{\"collection\":\"checks\",\"id\":\"1\",\"body\":{}}\n");
+        assertEquals(1, tideline("import", lines.toString()).exitCode());
+
+        String tag = tideline("put", "checks", "1", "{\"result\":1}", "--replaces=")
+                .out()
+                .strip();
+        assertTrue(tideline("history", "list", "checks", "1").out().endsWith(tag + "  put  {\"result\":1}\n"));
+        assertEquals(0, exitCode(GuardedDepot.ADMIN_TOKEN, "history", "erase", "checks", "1"));
+        assertEquals("", tideline("history", "list", "checks", "1").out());
+    }
+
+    @Test
     void aConditionalWriteIsSavedOnlyWhileItsConditionHolds() throws Exception {
         record Stock(int count) {}
         Records<Stock> stock = client.records("stock", Stock.class);

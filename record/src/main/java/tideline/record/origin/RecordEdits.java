@@ -10,6 +10,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.record.Edit;
+import tideline.record.HistoryKeys;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
@@ -145,8 +146,8 @@ public final class RecordEdits {
     }
 
     static Write writeOf(Edit edit, Tag tag, long stamp, List<Replaced> replaces, boolean isSparing) {
-        return new Write(
-                tag, stamp, edit.op(), edit.merge(), edit.key(), edit.fields(), replaces, isSparing, edit.author());
+        Key key = HistoryKeys.placed(edit.key(), tag, stamp);
+        return new Write(tag, stamp, edit.op(), edit.merge(), key, edit.fields(), replaces, isSparing, edit.author());
     }
 
     private void take(List<Pending> part, LiveValueIndex liveValues) {

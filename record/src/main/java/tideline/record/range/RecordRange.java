@@ -7,6 +7,7 @@ import java.util.Optional;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
+import tideline.record.HistoryKeys;
 import tideline.record.Key;
 
 /**
@@ -103,6 +104,12 @@ public final class RecordRange {
                 collection,
                 isBelow(from, other.from) ? other.firstPrefix : firstPrefix,
                 isBelow(until, other.until) ? lastPrefix : other.lastPrefix));
+    }
+
+    /** Holds the history of all these records. */
+    RecordRange history() {
+        return new RecordRange(
+                Key.HISTORY, HistoryKeys.boundOf(collection, firstPrefix), HistoryKeys.boundOf(collection, lastPrefix));
     }
 
     void writeTo(ByteWriter out) {

@@ -25,7 +25,12 @@ public final class Scope {
 
     private Scope(RangeSet chosen) {
         this.chosen = chosen;
-        this.stored = chosen.union(IN_EVERY_SCOPE);
+        this.stored = chosen.isAll()
+                ? chosen
+                : chosen.union(IN_EVERY_SCOPE)
+                        .union(RangeSet.of(chosen.ranges().stream()
+                                .map(RecordRange::history)
+                                .toList()));
     }
 
     public static Scope of(RangeSet chosen) {
@@ -66,7 +71,7 @@ public final class Scope {
         return chosen;
     }
 
-    /** The chosen ranges, with the users and the indexes' definitions. */
+    /** The chosen ranges, with their history, the users, the rules and the indexes' definitions. */
     public RangeSet stored() {
         return stored;
     }

@@ -38,6 +38,8 @@ import tideline.server.api.call.ReadScheduler;
 import tideline.server.api.call.Route;
 import tideline.server.api.call.ScopeCheck;
 import tideline.server.api.call.ScopeStatus;
+import tideline.server.api.collections.HistoryCalls;
+import tideline.server.api.collections.RuleCalls;
 import tideline.server.api.feeds.ChangeFeeds;
 import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.files.FileReads;
@@ -55,6 +57,8 @@ import tideline.server.api.records.RecordWrites;
 import tideline.server.api.records.ReferenceRights;
 import tideline.server.api.records.RepeatedWrites;
 import tideline.server.api.records.WriteRights;
+import tideline.server.api.rules.RuleDirectory;
+import tideline.server.api.rules.RuledWrites;
 import tideline.server.api.users.UserReads;
 import tideline.server.api.users.UserWrites;
 import tideline.server.http.Handler;
@@ -101,6 +105,7 @@ public final class HttpApi implements Handler {
             PutsWhileRestoring ownPuts,
             Supplier<Tokens> tokens,
             UserDirectory users,
+            RuleDirectory rules,
             BackupCall backups,
             Metrics metrics,
             SpoolSpace spools) {
@@ -120,6 +125,7 @@ public final class HttpApi implements Handler {
                 repeats,
                 rights,
                 new ReferenceRights(replica, scheduler),
+                new RuledWrites(replica, rules, scheduler),
                 new PreconditionCost(store, scheduler),
                 ownPuts,
                 metrics);
@@ -132,6 +138,8 @@ public final class HttpApi implements Handler {
         var userReads = new UserReads(reads, scheduler);
         var userWrites = new UserWrites(replica, rights, writes);
         var syncs = new SyncCall(replica, name, reads, scheduler);
+        var ruleCalls = new RuleCalls(rules, writes, scheduler);
+        var histories = new HistoryCalls(replica, reads, writes, scheduler);
         routes = List.of(
                 Route.of("GET /v1/records/*/*?tags&" + WAIT, READ, reads::get),
                 Route.of("PUT /v1/records/*/*?" + REPLACING, WRITE, call -> writes.one(Op.PUT, call)),
@@ -140,6 +148,8 @@ public final class HttpApi implements Handler {
                 Route.of("DELETE /v1/records/*/*?" + REPLACING, WRITE, call -> writes.one(Op.DELETE, call)),
                 Route.of("GET /v1/records/*/*/files/*?tag&ticket&" + WAIT, READ, fileReads::get),
                 Route.of("PUT /v1/records/*/*/files/*?" + REPLACING, WRITE, fileWrites::put),
+                Route.of("GET /v1/records/*/*/history?after&limit&" + WAIT, READ, histories::list),
+                Route.of("DELETE /v1/records/*/*/history?" + WAIT, ADMIN, histories::erase),
                 Route.of("POST /v1/batch?merge&" + WAIT, WRITE, writes::batch),
                 Route.of("GET /v1/records/*?prefix&after&limit&" + WITHIN, READ, reads::scan),
                 Route.of("GET /v1/export?scope&" + WITHIN, READ, reads::export),
@@ -154,6 +164,8 @@ public final class HttpApi implements Handler {
                 Route.of("PUT /v1/indexes/*/*?" + WAIT, ADMIN, indexes::put),
                 Route.of("DELETE /v1/indexes/*/*?" + WAIT, ADMIN, indexes::delete),
                 Route.of("GET /v1/collections?" + WITHIN, READ, reads::collections),
+                Route.of("GET /v1/collections/*?" + WAIT, READ, whenRestored(ruleCalls::get)),
+                Route.of("PUT /v1/collections/*?" + WAIT, ADMIN, ruleCalls::put),
                 Route.of("GET /v1/digest?scope&" + WITHIN, READ, reads::digest),
                 Route.of("GET /v1/changes?collection&from&ticket&" + WITHIN, READ, afterWaiting(changeFeeds::follow)),
                 Route.of(

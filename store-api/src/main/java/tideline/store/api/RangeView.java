@@ -17,10 +17,10 @@ import tideline.record.range.Scope;
 
 /**
  * The part of a view that lies within some ranges. Every read that a client makes goes through one. No range includes the
- * users' records, not even {@link RangeSet#ALL}. A cursor seeks from range to range, and never walks what lies between.
+ * {@linkplain Key#isInternal internal} records, not even {@link RangeSet#ALL}. A cursor seeks from range to range, and never walks what lies between.
  */
 public final class RangeView implements View {
-    /** The ids of users and roles are ASCII, and their collection sorts before any other. */
+    /** The ids in the last internal collection are ASCII. */
     private static final Key AFTER_USERS = new Key(Key.USERS, "~");
 
     /** A view can only start a cursor after an id. So a range's own first prefix, which may be an id, is a stretch apart. */
@@ -37,10 +37,10 @@ public final class RangeView implements View {
 
     /** The same test, for records and writes that do not come from a view. */
     public static boolean shows(RangeSet ranges, Key key) {
-        return !key.collection().equals(Key.USERS) && ranges.contains(key);
+        return !Key.isInternal(key.collection()) && ranges.contains(key);
     }
 
-    /** As {@link View#all}, for just some ranges, which here may include the users. It is not for clients. */
+    /** As {@link View#all}, for just some ranges, which here may include internal records. It is not for clients. */
     public static RecordCursor recordsWithin(View view, RangeSet ranges, @Nullable Key after) {
         return ranges.isAll()
                 ? view.all(after)
@@ -80,7 +80,7 @@ public final class RangeView implements View {
     @Override
     public RecordCursor scan(String collection, String idPrefix, String afterId) {
         RangeSet wanted = RangeSet.of(RecordRange.ofPrefix(collection, idPrefix));
-        RangeSet shown = collection.equals(Key.USERS) ? RangeSet.NONE : ranges.intersect(wanted);
+        RangeSet shown = Key.isInternal(collection) ? RangeSet.NONE : ranges.intersect(wanted);
         return shown.equals(wanted)
                 ? view.scan(collection, idPrefix, afterId)
                 : new Stretches(shown, new Key(collection, afterId));

@@ -27,8 +27,11 @@ public final class FeatureLevel {
     /** Clients may upload files, since every member keeps them and answers for them. */
     public static final int FILES = 5;
 
+    /** Depots may set collections' rules, which every member enforces, and writes may come with entries of history. */
+    public static final int RULES = 6;
+
     /** The highest that this release supports. */
-    public static final int HIGHEST = FILES;
+    public static final int HIGHEST = RULES;
 
     public static final String KEY = "feature-level";
 

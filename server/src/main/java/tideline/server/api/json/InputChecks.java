@@ -37,11 +37,16 @@ public final class InputChecks {
     }
 
     public static Key key(String collection, String id) {
+        id(id);
+        return new Key(collection(collection), id);
+    }
+
+    public static String id(String id) {
         requireUnicode(id);
         if (id.isEmpty() || id.getBytes(UTF_8).length > Key.MAX_ID_BYTES) {
             throw badRequest("An id must be 1 to 256 bytes of UTF-8, and " + quote(id) + " is not.");
         }
-        return new Key(collection(collection), id);
+        return id;
     }
 
     public static String collection(String name) {

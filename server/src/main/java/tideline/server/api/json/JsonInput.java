@@ -7,7 +7,10 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import tideline.record.Field;
 import tideline.record.column.ValueSyntax;
 import tideline.server.http.Problem;
 
@@ -50,6 +53,18 @@ public final class JsonInput {
 
     public int position() {
         return at;
+    }
+
+    /** Those of the object that comes next, as they are written. */
+    public List<Field> members() {
+        List<Field> members = new ArrayList<>();
+        require('{');
+        for (boolean more = !take('}'); more; more = hasAnother('}')) {
+            String name = word();
+            require(':');
+            members.add(new Field(name, value()));
+        }
+        return members;
     }
 
     public boolean atEnd() {

@@ -84,21 +84,35 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
     /** In the form of a batch's line, with the tag, the time and the user added. */
     public void writeChange(Write write) throws IOException {
         json.writeStartObject();
-        var update = new UpdateWriter(json, write);
-        json.writeStringField(
-                "op", update.hasOperators() ? "update" : write.op().name().toLowerCase(Locale.ROOT));
+        var update = new UpdateWriter(json, write.op(), write.fields());
+        writeOp(write.op(), update);
         json.writeStringField("collection", write.key().collection());
         json.writeStringField("id", write.key().id());
-        if (update.hasOperators()) {
-            update.writeBody();
-        } else if (write.op() != Op.DELETE) {
-            writeBody(update.plainFields());
-            writeNulls(json, write.op(), update.plainFields());
-        }
+        writeChanges(write.op(), update);
         json.writeStringField("merge", write.merge().name().toLowerCase(Locale.ROOT));
         json.writeStringField("tag", lineage.format(write.tag()));
         writeOrigin(write.stamp(), write.author());
         json.writeEndObject();
+    }
+
+    /** The members of a batch's line that say what it does to its record. */
+    public void writeEdit(Op op, List<Field> fields) throws IOException {
+        var update = new UpdateWriter(json, op, fields);
+        writeOp(op, update);
+        writeChanges(op, update);
+    }
+
+    private void writeOp(Op op, UpdateWriter update) throws IOException {
+        json.writeStringField("op", update.hasOperators() ? "update" : op.name().toLowerCase(Locale.ROOT));
+    }
+
+    private void writeChanges(Op op, UpdateWriter update) throws IOException {
+        if (update.hasOperators()) {
+            update.writeBody();
+        } else if (op != Op.DELETE) {
+            writeBody(update.plainFields());
+            writeNulls(json, op, update.plainFields());
+        }
     }
 
     /** The member of a batch's line which says that a patch sets these fields to null, and does not remove them. */
@@ -170,7 +184,7 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
         json.writeEndObject();
     }
 
-    private void writeOrigin(long stamp, @Nullable String author) throws IOException {
+    public void writeOrigin(long stamp, @Nullable String author) throws IOException {
         json.writeFieldName(WRITTEN_AT);
         json.writeNumber(Stamps.millis(stamp));
         if (author != null) {

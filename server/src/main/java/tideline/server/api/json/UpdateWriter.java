@@ -12,12 +12,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Field;
 import tideline.record.Op;
-import tideline.record.Write;
 import tideline.record.update.PartName;
 import tideline.record.update.RunningTotal;
 import tideline.record.update.SetElement;
 
-/** A write that has parts, as the operators that a client would have sent. */
+/** A write or an edit that has parts, as the operators that a client would have sent. */
 final class UpdateWriter {
     private interface Member<T> {
         void write(T value) throws IOException;
@@ -29,13 +28,13 @@ final class UpdateWriter {
     private final Map<String, List<String>> added = new LinkedHashMap<>();
     private final Map<String, List<String>> pulled = new LinkedHashMap<>();
 
-    UpdateWriter(JsonGenerator json, Write write) {
+    UpdateWriter(JsonGenerator json, Op op, List<Field> fields) {
         this.json = json;
         this.plain = new ArrayList<>();
-        for (Field field : write.fields()) {
+        for (Field field : fields) {
             if (!(PartName.parse(field.name()) instanceof PartName part)) {
                 plain.add(field);
-            } else if (write.op() == Op.PATCH) {
+            } else if (op == Op.PATCH) {
                 add(part, field.json());
             }
         }
@@ -67,6 +66,8 @@ final class UpdateWriter {
     private void add(PartName part, byte @Nullable [] value) {
         if (part.kind() == PartName.Kind.TOTAL && value != null) {
             RunningTotal.parse(value).forEach(total -> increments.put(part.field(), total.last()));
+        } else if (part.kind() == PartName.Kind.INCREMENT && value != null) {
+            increments.put(part.field(), Long.parseLong(new String(value, UTF_8)));
         } else if (part.kind() == PartName.Kind.ELEMENT && SetElement.isJson(part.id())) {
             (value != null ? added : pulled)
                     .computeIfAbsent(part.field(), _ -> new ArrayList<>())

@@ -20,6 +20,7 @@ import tideline.record.Salvaged;
 import tideline.server.api.auth.Principal;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonInput;
+import tideline.server.api.rules.CollectionRules;
 import tideline.server.http.Problem;
 
 /** Reads a batch: an edit to a line, or a JSON array of them. One bad edit refuses them all, by its number. */
@@ -80,6 +81,12 @@ final class BatchParser {
         if (edits.size() == MAX_LINES) {
             throw Problem.tooLarge(TOO_LARGE);
         }
+    }
+
+    private static boolean isInternal(Key key) {
+        return Principal.isKey(key)
+                || CollectionRules.isKey(key)
+                || key.collection().equals(Key.HISTORY);
     }
 
     private static Problem blame(String unit, int number, Problem cause) {
@@ -237,8 +244,8 @@ final class BatchParser {
             if (salvaged == null && !isUpdate) {
                 BodyParser.requirePlain(op, fields);
             }
-            var given = new Key(collection, id);
-            Key key = salvaged != null && Principal.isKey(given) ? given : InputChecks.key(collection, id);
+            var given = new Key(collection, InputChecks.id(id));
+            Key key = salvaged != null && isInternal(given) ? given : InputChecks.key(collection, id);
             var edit = new Edit(
                     op,
                     merge,

@@ -28,6 +28,7 @@ import tideline.server.api.call.PartialAnswers;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonInput;
 import tideline.server.api.json.JsonOutput;
+import tideline.server.api.rules.RuledWrites;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.store.api.StoreDamagedException;
@@ -53,12 +54,14 @@ public final class RecordWrites {
     private final RepeatedWrites repeats;
     private final WriteRights rights;
     private final ReferenceRights references;
+    private final RuledWrites ruled;
 
     public RecordWrites(
             BlockingReplica replica,
             RepeatedWrites repeats,
             WriteRights rights,
             ReferenceRights references,
+            RuledWrites ruled,
             PreconditionCost preconditions,
             PutsWhileRestoring ownPuts,
             Metrics metrics) {
@@ -67,6 +70,7 @@ public final class RecordWrites {
         this.repeats = repeats;
         this.rights = rights;
         this.references = references;
+        this.ruled = ruled;
         this.lineage = replica.storage().lineage();
         this.preconditions = preconditions;
         this.metrics = metrics;
@@ -104,12 +108,23 @@ public final class RecordWrites {
      * @param more the answer's members beside the tag
      */
     public Response inPlaceOf(Edit asked, Edit edit, Call call, JsonOutput.Content more) throws IOException {
+        return inPlaceOf(asked, List.of(edit), call, more);
+    }
+
+    /** The same for several edits. The answer has the tag of the last. */
+    public Response inPlaceOf(Edit asked, List<Edit> edits, Call call, JsonOutput.Content more) throws IOException {
         Duration peerTimeout = peerTimeout(call);
-        Tag tag = save(List.of(asked), List.of(edit), call).getFirst();
+        Tag tag = save(List.of(asked), edits, call).getLast();
         return JsonOutput.object(statusAfterWaiting(tag, peerTimeout, call), json -> {
             json.writeStringField("tag", lineage.format(tag));
             more.writeTo(json);
         });
+    }
+
+    /** For the first parts of a request that is too large for one commit. A copy of the request saves them again. */
+    public void saveAhead(List<Edit> edits, Call call) throws IOException {
+        rights.require(edits, call);
+        commit(signed(edits, call), null, call);
     }
 
     /** Spares a client the sending of a large body that is outside the scope, or whose condition has already failed. */
@@ -228,7 +243,7 @@ public final class RecordWrites {
             return commit(signed(edits, call), identity, call);
         });
         call.scope().noteSaved(edits);
-        return tags;
+        return ruled.ownTags(edits, tags);
     }
 
     /** A salvaged line keeps the user of its original. */
@@ -250,11 +265,11 @@ public final class RecordWrites {
         }
         long spell = ownPuts.spell();
         long start = System.nanoTime();
-        WriteOutcome outcome = replica.write(edits, identity);
+        WriteOutcome outcome = ruled.write(edits, identity, call);
         preconditions.release(call.request());
         return switch (outcome) {
             case WriteOutcome.Saved(var tags) -> {
-                metrics.countSaved(tags.size(), System.nanoTime() - start);
+                metrics.countSaved(isSalvaged(edits) ? tags.size() : edits.size(), System.nanoTime() - start);
                 if (!isSalvaged(edits)) {
                     ownPuts.add(spell, edits, tags);
                 }

@@ -9,6 +9,7 @@ import tideline.server.api.auth.Caller;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.FeatureGate;
+import tideline.server.api.rules.CollectionRules;
 import tideline.server.http.Problem;
 import tideline.sync.host.FeatureLevel;
 import tideline.sync.model.Role;
@@ -18,18 +19,20 @@ public final class WriteRights {
     private final Role role;
     private final FeatureGate usersLevel;
     private final FeatureGate countersLevel;
+    private final FeatureGate rulesLevel;
 
     public WriteRights(BlockingReplica replica, Role role) {
         this.role = role;
         this.usersLevel = new FeatureGate(replica, FeatureLevel.USERS, "Users");
         this.countersLevel = new FeatureGate(replica, FeatureLevel.COUNTERS, "Counters and sets");
+        this.rulesLevel = new FeatureGate(replica, FeatureLevel.RULES, "Rules and history");
     }
 
     public void requireUsersChangeable() throws IOException {
         if (role != Role.DEPOT) {
             throw new Problem(
                     403,
-                    "Nothing was saved, because this replica is a train. Users and roles are changed only at depots.");
+                    "Nothing was saved, because this replica is a train. Users, roles and rules are changed only at depots.");
         }
         usersLevel.require();
     }
@@ -37,6 +40,9 @@ public final class WriteRights {
     void require(List<Edit> edits, Call call) throws IOException {
         for (Edit edit : edits) {
             call.authorisation().requireWritable(edit.key());
+            if (edit.key().collection().equals(Key.HISTORY) || CollectionRules.isKey(edit.key())) {
+                rulesLevel.require();
+            }
             if (edit.key().collection().equals(Key.USERS)) {
                 requireUsersChangeable();
             } else if (edit.salvaged() != null && edit.author() != null) {

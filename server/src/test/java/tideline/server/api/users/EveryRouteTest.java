@@ -41,7 +41,7 @@ class EveryRouteTest {
     private static final String RIGHTS = "{'read':['alerts'],'write':['defects/D020..D039']}";
     private static final String LAST_VISIBLE = "last-visible";
     private static final List<String> COLLECTIONS =
-            List.of("defects", "alerts", "secret-pay", "tideline-indexes", Key.USERS);
+            List.of("defects", "alerts", "secret-pay", "tideline-indexes", Key.USERS, Key.HISTORY);
     private static final List<String> IDS = List.of("D020", "D039-b", "D019-secret0", "D040-secret1");
 
     private static final List<String> QUERIES = COLLECTIONS.stream()
@@ -110,6 +110,9 @@ class EveryRouteTest {
         admin.put("/v1/indexes/defects/by-severity", "{'fields':['severity']}").expect(200);
         admin.put("/v1/indexes/secret-pay/secret-index", "{'fields':['secret-field']}")
                 .expect(200);
+        for (String collection : List.of("defects", "secret-pay")) {
+            admin.put("/v1/collections/" + collection, "{'history':true}").expect(200);
+        }
         addSecrets(0);
         secretFile = admin.get("/v1/records/defects/D019-secret0")
                 .json()
@@ -308,6 +311,7 @@ class EveryRouteTest {
             case "updateRecord" ->
                 List.of("{'$inc':{'bolts':1}}", "{'$inc':{'bolts':1},'$set':{'photo':" + secretFile + "}}");
             case "putIndex" -> List.of("{'fields':['note']}");
+            case "putRules" -> List.of("{'history':true}");
             case "putRole" -> List.of("{'write':['*']}");
             case "issueToken" -> List.of("{}");
             case "putUser" -> List.of("{'admin':true}");

@@ -1,0 +1,91 @@
+package tideline.server.api.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tideline.clock.Tag;
+import tideline.record.Edit;
+import tideline.record.EntityTag;
+import tideline.record.Field;
+import tideline.record.Merge;
+import tideline.record.Merged;
+import tideline.record.Op;
+import tideline.record.Precondition;
+import tideline.server.api.json.CanonicalJson;
+import tideline.server.http.Problem;
+
+/**
+ * The rule that a record, once written, stays as it is. A replica cannot know all that others have written, so an edit that
+ * passes is also made unable to remove any value that the check has not seen.
+ */
+final class AppendOnly {
+    private AppendOnly() {}
+
+    /**
+     * The edit as it must be saved.
+     *
+     * @param record null if it does not exist
+     * @param isAsStored whether no earlier edit of the request has changed the record
+     */
+    static Edit admit(Edit edit, @Nullable Merged record, boolean isAsStored) {
+        if (record == null) {
+            return keeping(edit, List.of(), edit.precondition()).replacing(Set.of());
+        }
+        if (!onlyChooses(edit, record)) {
+            throw new Problem(
+                    409,
+                    "Nothing was saved, because " + RuleCheck.quote(edit.key())
+                            + " exists, and its collection is append-only. Write another record.");
+        }
+        List<Tag> resolves = edit.merge() == Merge.KEEP
+                ? edit.resolves()
+                : record.conflicts().stream().map(Merged.Conflict::tag).toList();
+        return keeping(
+                edit,
+                resolves,
+                isAsStored ? new Precondition.Unchanged(Set.of(EntityTag.of(record))) : edit.precondition());
+    }
+
+    private static Edit keeping(Edit edit, List<Tag> resolves, Precondition condition) {
+        return new Edit(
+                edit.op(),
+                Merge.KEEP,
+                edit.key(),
+                edit.fields(),
+                resolves,
+                condition,
+                null,
+                edit.author(),
+                edit.replaces());
+    }
+
+    /** Whether it removes no field, gives each field a value that it has already, and names one that has a conflict. */
+    private static boolean onlyChooses(Edit edit, Merged record) {
+        if (record.conflicts().isEmpty()
+                || (edit.op() != Op.PATCH
+                        && edit.fields().size() != record.body().size())) {
+            return false;
+        }
+        Map<String, List<byte[]>> values = new HashMap<>();
+        Stream.concat(record.body().stream(), record.conflicts().stream().map(Merged.Conflict::field))
+                .forEach(field -> values.computeIfAbsent(field.name(), _ -> new ArrayList<>())
+                        .add(CanonicalJson.of(requireNonNull(field.json()))));
+        boolean choosesAny = false;
+        for (Field field : edit.fields()) {
+            List<byte[]> held = values.getOrDefault(field.name(), List.of());
+            byte[] chosen = field.json() instanceof byte[] json ? CanonicalJson.of(json) : null;
+            if (held.stream().noneMatch(value -> Arrays.equals(value, chosen))) {
+                return false;
+            }
+            choosesAny |= held.size() > 1;
+        }
+        return choosesAny;
+    }
+}
