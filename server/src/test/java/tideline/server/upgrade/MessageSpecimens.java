@@ -34,6 +34,7 @@ import tideline.sync.wire.NameMessage;
 import tideline.sync.wire.ParcelMessage;
 import tideline.sync.wire.ReportChanges;
 import tideline.sync.wire.Sighting;
+import tideline.sync.wire.SpeedMessage;
 import tideline.sync.wire.StateMessage;
 import tideline.sync.wire.Target;
 import tideline.sync.wire.TransferProgress;
@@ -87,6 +88,8 @@ final class MessageSpecimens {
             new Message.Arrived(2, true),
             new Message.WaitWanted(EARLY, LATE),
             new Message.WaitQuoted(2, true),
+            new SpeedMessage.PaddingWanted(3),
+            new SpeedMessage.Padding(3),
             new Message.ReclaimedMap(EARLY),
             PREFIX,
             new Message.Continuation(PREFIX, new byte[] {'S', 1, 2}, List.of(new byte[] {3})),

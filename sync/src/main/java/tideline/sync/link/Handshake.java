@@ -20,6 +20,7 @@ import tideline.sync.wire.Message.MapAnnouncement;
 import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 import tideline.sync.wire.Peer;
+import tideline.sync.wire.SpeedMessage;
 
 /**
  * How a link begins. Both ends say hello; the dialler, if it still wants the link, sends its map; the other answers with
@@ -39,7 +40,7 @@ public final class Handshake {
     /** The peer is one that this replica may link with. */
     record Introduced() implements Outcome {}
 
-    /** A {@link WaitWanted} or a {@link WaitQuoted} has taken the place of a map. */
+    /** A {@link WaitWanted}, a {@link WaitQuoted} or a {@link SpeedMessage} has taken the place of a map. */
     record Enquiry() implements Outcome {}
 
     record Refused(String reason) implements Outcome {}
@@ -125,7 +126,9 @@ public final class Handshake {
         return switch (phase) {
             case AwaitingHello _ ->
                 greet(expect(Hello.class, message), connection.provenName(), connection.provenRole());
-            case Greeted _ when message instanceof WaitWanted || message instanceof WaitQuoted -> new Enquiry();
+            case Greeted _
+            when message instanceof WaitWanted || message instanceof WaitQuoted || message instanceof SpeedMessage ->
+                new Enquiry();
             case Greeted _ -> accept(expect(MapAnnouncement.class, message), hasCertificate);
             case AwaitingMap(var sent) -> answer(expect(MapAnnouncement.class, message), () -> sent, hasCertificate);
             case AwaitingCommon(var sent, var received) -> new Maps(sent, received, expect(CommonHeads.class, message));

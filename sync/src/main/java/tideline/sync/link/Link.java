@@ -57,7 +57,7 @@ public final class Link implements Connection.Listener, Peer {
 
         void onGreeted(Link link);
 
-        /** A {@link WaitWanted} or a {@link WaitQuoted}, which take the place of the maps. */
+        /** A {@link WaitWanted}, a {@link WaitQuoted} or a trial of speed, which take the place of the maps. */
         void onEnquiry(Link link, Message enquiry);
 
         /** See {@link HandshakeQueue#admit}. */

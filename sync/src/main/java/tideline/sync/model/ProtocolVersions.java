@@ -18,6 +18,9 @@ public final class ProtocolVersions {
     /** The first in which a depot serves scopes. */
     public static final int SCOPES = 8;
 
+    /** The first in which a train can time its route to another depot. */
+    public static final int SPEED_TRIALS = 8;
+
     private static final int CONTINUES = 0x80;
 
     private ProtocolVersions() {}

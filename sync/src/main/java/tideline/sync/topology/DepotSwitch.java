@@ -2,6 +2,7 @@ package tideline.sync.topology;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
@@ -16,12 +17,14 @@ import tideline.sync.wire.Message.WaitQuoted;
 import tideline.sync.wire.Message.WaitWanted;
 
 /**
- * Takes a train to another depot, if that would serve it clearly sooner, or with a delta in place of a snapshot, or if its own
- * depot is restoring or has fallen silent. The train keeps its link and its place while it asks, so a depot that is out of reach costs it little.
+ * Takes a train to another depot, if that would serve it clearly sooner, or with a delta in place of a snapshot, or over a
+ * {@linkplain SpeedTrials much faster route}, or if its own depot is restoring or has fallen silent.
+ * The train keeps its link and its place while it asks, so a depot that is out of reach costs it little.
  * A train in a queue asks only when its depot invites it to, which is one train at a time, and it moves at most once a minute.
  */
 final class DepotSwitch {
-    private static final long ENQUIRY_MILLIS = 5_000;
+    static final long ENQUIRY_MILLIS = 5_000;
+
     private static final long HANDOVER_MILLIS = 1_000;
     private static final long STAY_MILLIS = 60_000;
     private static final double MOST_SHARE_OF_WAIT = 0.9;
@@ -35,6 +38,7 @@ final class DepotSwitch {
     private final Environment env;
     private final Dialler dialler;
     private final Function<String, Link> dial;
+    private final SpeedTrials trials;
     private final List<Link> enquiries = new ArrayList<>();
     private @Nullable Session waitingAt;
     private long stayUntilMillis = Long.MIN_VALUE;
@@ -47,6 +51,7 @@ final class DepotSwitch {
         this.env = env;
         this.dialler = dialler;
         this.dial = dial;
+        trials = new SpeedTrials(env);
     }
 
     /** See {@link StuckDepot}. */
@@ -98,13 +103,18 @@ final class DepotSwitch {
                 && waitingAt instanceof Session depot
                 && (sparesSnapshot || isSooner(quote, depot))) {
             hasFoundDelta = sparesSnapshot;
-            stayUntilMillis = env.nowMillis() + STAY_MILLIS;
-            env.report(new ReplicaEvent.SentOn(depot.link().name(), link.name()));
-            enquiries.remove(link);
-            List.copyOf(enquiries).forEach(other -> other.drop("another depot has room"));
-            dialler.adopt(link);
-        } else {
+            move(depot, link);
+        } else if (!enquiries.contains(link) || !trials.begin(link, quote)) {
             link.drop("it would be no sooner");
+        }
+    }
+
+    /** @param mayMove whether the train has nothing that a move would waste */
+    void onPadding(Link link, boolean mayMove) {
+        if (trials.hasPassed(link) && mayMove && waitingAt instanceof Session depot) {
+            move(depot, link);
+        } else {
+            link.drop("this is no time to move");
         }
     }
 
@@ -124,7 +134,7 @@ final class DepotSwitch {
      * A train gives a depot that is restoring a moment to take its writes and its answer, and then looks for another. It
      * also looks beyond a silent depot, long before that link would time out, unless a move would waste a partial snapshot.
      */
-    void onTimer(List<Session> depots) {
+    void onTimer(List<Session> depots, BooleanSupplier mayMove) {
         if (!env.isDepot() && depots.size() == 1 && env.nowMillis() >= nextSearchMillis) {
             Session depot = depots.getFirst();
             boolean hasHandedOver = depot.state().isBriefed()
@@ -133,6 +143,11 @@ final class DepotSwitch {
             if (hasHandedOver || (seemsFrozen(depot) && depot.inbound().hasNothingStaged())) {
                 nextSearchMillis = env.nowMillis() + ENQUIRY_MILLIS;
                 lookBeyond(depot);
+            } else if (env.nowMillis() >= stayUntilMillis
+                    && enquiries.isEmpty()
+                    && mayMove.getAsBoolean()
+                    && trials.areDue(depot)) {
+                enquire(depot);
             }
         }
         List.copyOf(enquiries).stream()
@@ -148,6 +163,14 @@ final class DepotSwitch {
 
     private boolean seeksDelta() {
         return deltaSearchMillis > env.nowMillis() - ENQUIRY_MILLIS;
+    }
+
+    private void move(Session depot, Link sooner) {
+        stayUntilMillis = env.nowMillis() + STAY_MILLIS;
+        env.report(new ReplicaEvent.SentOn(depot.link().name(), sooner.name()));
+        enquiries.remove(sooner);
+        List.copyOf(enquiries).forEach(other -> other.drop("another depot has room"));
+        dialler.adopt(sooner);
     }
 
     private void enquire(Session depot) {

@@ -25,7 +25,8 @@ public record Family(char letter, Class<? extends Tagged> type, Reader reader) {
             new Family('N', NameMessage.class, NameMessage::read),
             new Family('P', ParcelMessage.class, ParcelMessage::read),
             new Family('R', IdempotencyRecordMessage.class, IdempotencyRecordMessage::read),
-            new Family('S', StateMessage.class, StateMessage::read));
+            new Family('S', StateMessage.class, StateMessage::read),
+            new Family('V', SpeedMessage.class, SpeedMessage::read));
 
     /** Throws {@link MalformedException} for a kind that it does not know. See {@link Tagged#writeTo} for the base. */
     public interface Reader {
