@@ -92,8 +92,10 @@ What older pages call a *removal* is now a tombstone.
 - [From 24 replicas to 2,400](fleet-scale.md). Its figures for 2,400 replicas are **superseded** by [a later run](fleet-runs.md).
 - [The storm of 2,400 after the collapse](storm-after-the-collapse.md), and where its time goes. It **supersedes** [the earlier runs](fleet-runs.md).
 - [The fleet of 2,400 with scopes, and with a cheaper backlog](fleet-with-scopes.md) has the latest runs.
+- [The evening, full and scoped](the-evening.md)
 - [Measuring the storm and the evening under real conditions](storm-benchmark.md)
 - [Scheduling a depot's link](depot-link.md)
+- [Moving to a depot that is much faster](faster-depots.md)
 - [Packing once for all trains](packing-once.md), with shared scans, parked parcels, and when a train changes depot
 - [A depot's share of the storm](depots-share-of-the-storm.md): trimmed blocks, rests, live headers, and pacing uploads
 - [Trains that serve trains](neighbours.md)
