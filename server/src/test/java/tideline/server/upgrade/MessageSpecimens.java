@@ -88,8 +88,6 @@ final class MessageSpecimens {
             new Message.Arrived(2, true),
             new Message.WaitWanted(EARLY, LATE),
             new Message.WaitQuoted(2, true),
-            new SpeedMessage.PaddingWanted(3),
-            new SpeedMessage.Padding(3),
             new Message.ReclaimedMap(EARLY),
             PREFIX,
             new Message.Continuation(PREFIX, new byte[] {'S', 1, 2}, List.of(new byte[] {3})),
@@ -166,6 +164,8 @@ final class MessageSpecimens {
             new StateMessage.DepotFound("depot-2"),
             new ParcelMessage.Stranded(true),
             new CreditMessage.ClientWaits(),
+            new SpeedMessage.PaddingWanted(3),
+            new SpeedMessage.Padding(3),
             new ExtensionMessage(1, new byte[] {2}));
 
     private MessageSpecimens() {}
