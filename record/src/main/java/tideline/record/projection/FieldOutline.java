@@ -13,7 +13,7 @@ import tideline.record.entry.Reduction;
 import tideline.record.merge.RecordState;
 
 /**
- * What a large record has in some of its fields, without the values. Each field merges alone, so a write that names only
+ * What a large record has in some of its fields, with {@linkplain ValueDigest digests} for values. Each field merges alone, so a write that names only
  * those fares here as it does in the whole record.
  *
  * <p>But a write may also remove all of a clock's values, and its copy depends on whether any are left. So each clock's
@@ -73,7 +73,11 @@ public final class FieldOutline {
         for (int i = 0; i < allNames.size(); i++) {
             if (isWanted.test(allNames.get(i))) {
                 allNames.get(i).writeTo(names);
-                (allValues.get(i).isNone() ? EntrySlice.NONE : SOME_VALUE).writeTo(values);
+                if (allValues.get(i).isNone()) {
+                    EntrySlice.NONE.writeTo(values);
+                } else {
+                    EntrySlice.write(ValueDigest.of(allValues.get(i).content()), values);
+                }
             } else {
                 hasOthers = true;
                 hasOtherValue |= !allValues.get(i).isNone();

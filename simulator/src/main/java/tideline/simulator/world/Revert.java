@@ -26,6 +26,7 @@ import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
 import tideline.sync.model.Role;
 import tideline.sync.model.WriteOutcome;
+import tideline.sync.wire.Message.ProbeWrites;
 
 /**
  * A virtual machine that is reverted together with its memory and its wall clock, and so uses tags twice, unless its
@@ -55,6 +56,8 @@ public final class Revert {
 
     private long requestedSum;
     private long savedSum;
+    private long savedBeforeRevert;
+    private boolean hasProbed;
     private long setBackMillis;
     private boolean isSignalled;
 
@@ -83,6 +86,10 @@ public final class Revert {
     /** Writes that are made under different labels differ. */
     public void write(String label, int count) {
         editsOf(label, count).forEach(edit -> request(machine, List.of(edit)));
+    }
+
+    public void put(Key key, Field field) {
+        request(machine, List.of(new Edit(Op.PUT, Merge.KEEP, key, List.of(field), List.of())));
     }
 
     /** Deletes the first record that was written under a label. It must then stay deleted. */
@@ -124,12 +131,19 @@ public final class Revert {
     }
 
     /**
-     * Whether the sum that is shown is exact. If no log says where the two sides part, the increment of 4 from before the
-     * snapshot may count twice in it, provided that a conflict has a sum in which none does.
+     * Whether one exact sum is shown. Only if a peer's log could not say where the two sides part may there be a conflict, and
+     * the increment of 4 from before the snapshot may then count twice in the sum that is shown. The conflict may lack only
+     * increments that were made after the revert.
      */
     public boolean isExactOrSaysWhy(List<Long> sums) {
-        return isExact(sums.getFirst())
-                || (sums.size() == 2 && isExact(sums.getFirst() - 4) && (sums.getLast() & ~requestedSum) == 0);
+        long shown = sums.getFirst();
+        long lower = sums.getLast();
+        return sums.size() == 1
+                ? isExact(shown)
+                : sums.size() == 2
+                        && hasProbed
+                        && (isExact(shown) || isExact(shown - 4))
+                        && isExact(lower | (savedSum & ~savedBeforeRevert));
     }
 
     /** A process that another fault has ended will never answer. */
@@ -151,6 +165,8 @@ public final class Revert {
 
     /** Goes back to the snapshot. */
     public void revert() {
+        savedBeforeRevert = savedSum;
+        fleet.network().eavesdrop((from, _, message) -> hasProbed |= from == machine && message instanceof ProbeWrites);
         machine.restore(image);
         setBackMillis = machine.wallMillis() - wallMillis;
         machine.jumpWallClock(-setBackMillis);

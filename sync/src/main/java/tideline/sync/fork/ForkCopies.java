@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Clock;
 import tideline.clock.Tag;
@@ -97,16 +98,23 @@ public final class ForkCopies {
                 after);
     }
 
-    /** See {@link BranchLists#countersIn}. Under tags that mean nothing. */
-    public static List<Block> countersIn(List<Block> copies, Environment env) {
-        if (env.store().updatedFields().isEmpty()) {
-            return List.of();
-        }
-        List<Write> counters = BranchLists.countersIn(
-                copies.stream().flatMap(block -> block.writes().stream()).toList());
-        return counters.isEmpty()
+    /**
+     * The part of the peer's branch that a new store would not bring, since this replica's branch and its copies replace it
+     * under their common clock. That is all in the same records, and {@linkplain BranchLists#countersIn the counters} of the
+     * rest. Under tags that mean nothing.
+     *
+     * @param rewritten records that this replica's branch changes
+     */
+    public static List<Block> atRiskIn(List<Block> copies, Set<Key> rewritten, Environment env) {
+        List<Write> atRisk = copies.stream()
+                .flatMap(block -> block.writes().stream())
+                .flatMap(copy -> rewritten.contains(copy.key())
+                        ? Stream.of(copy)
+                        : BranchLists.countersIn(List.of(copy)).stream())
+                .toList();
+        return atRisk.isEmpty()
                 ? List.of()
-                : Blocks.encode(retagged(counters, counters.getFirst().tag()), env.lineage());
+                : Blocks.encode(retagged(atRisk, atRisk.getFirst().tag()), env.lineage());
     }
 
     /** Reads the next few originals, unless the last have yet to be logged. False if there are no more that the log can give. */

@@ -23,8 +23,8 @@ import tideline.record.projection.FieldOutline;
 import tideline.store.api.View;
 
 /**
- * Reads records for those who ask only how some writes stand in them. A large record's values are left out, and if need be
- * the fields that those writes do not name, so that it can be merged on the heap like any other. Blocks.
+ * Reads records for those who ask only how some writes stand in them. A large record's values are digests, and if need be
+ * the fields that those writes do not name are left out, so that it can be merged on the heap like any other. Blocks.
  */
 public final class RecordOutlines {
     /** @param state null if it was too large */

@@ -11,8 +11,10 @@ import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.record.entry.RecordVersion;
 import tideline.record.merge.RecordState;
 import tideline.record.origin.RebuiltWrites;
+import tideline.record.projection.ValueDigest;
 import tideline.record.update.BranchLists;
 import tideline.store.api.View;
 import tideline.sync.host.Environment;
@@ -30,7 +32,7 @@ public final class RecordProbe {
     private static final int MOST_BYTES = 2 << 20;
 
     enum Finding {
-        /** The record has a value with the write's tag and stamp. */
+        /** The record has what the write set, or a reset that had seen just that. */
         STANDS,
         /** Applying the write would change nothing. */
         REPLACED,
@@ -49,10 +51,10 @@ public final class RecordProbe {
 
     private RecordProbe() {}
 
-    /** The first few writes, without their values. Null if the log cannot give them, or no frame hold them. */
+    /** The first few writes, with digests for values. Null if the log cannot give them, or no frame hold them. */
     public static @Nullable Block questionAbout(TickSpan span, Environment env) {
         List<Write> writes = span.readFirst(env.storage(), CompareWrites.MOST_HASHES, MOST_BYTES).stream()
-                .map(RecordProbe::withoutValues)
+                .map(RecordProbe::withDigests)
                 .toList();
         return Blocks.encode(writes, env.lineage()).stream()
                 .findFirst()
@@ -111,20 +113,27 @@ public final class RecordProbe {
         return finding == Finding.STANDS || finding == Finding.REPLACED;
     }
 
+    /** @param write {@link #withDigests} */
     static Finding find(Write write, RecordOutlines records, CausalContext reclaimed) {
         if (!(records.of(write) instanceof RecordState state)) {
             return Finding.UNKNOWN;
         }
-        List<Version> before = versionsOf(state);
-        if (before.stream().anyMatch(version -> version.tag().equals(write.tag()))) {
-            boolean isSame = before.stream()
-                    .anyMatch(version -> version.tag().equals(write.tag()) && version.stamp() == write.stamp());
-            return isSame ? Finding.STANDS : Finding.LACKED;
+        List<RecordVersion> underTag = state.survivors().stream()
+                .filter(version -> version.tag().equals(write.tag()))
+                .toList();
+        if (!underTag.isEmpty()) {
+            return underTag.stream().anyMatch(version -> WriteTraces.isLeftOf(write, version))
+                    ? Finding.STANDS
+                    : Finding.LACKED;
+        }
+        if (BranchLists.hasIncrement(write)
+                && state.survivors().stream().anyMatch(version -> WriteTraces.cancelsTotalOf(write, version))) {
+            return Finding.STANDS;
         }
         if (reclaimed.covers(write.tag())) {
             return Finding.UNKNOWN;
         }
-        if (!versionsOf(state.merge(RecordState.of(write))).equals(before)) {
+        if (!versionsOf(state.merge(RecordState.of(write))).equals(versionsOf(state))) {
             return Finding.LACKED;
         }
         // A later total of the other branch overwrites this one too, and yet lacks its increment.
@@ -137,9 +146,9 @@ public final class RecordProbe {
                 .toList();
     }
 
-    private static Write withoutValues(Write write) {
+    static Write withDigests(Write write) {
         List<Field> fields = write.fields().stream()
-                .map(field -> field.json() == null ? field : Field.of(field.name(), "0"))
+                .map(field -> field.json() == null ? field : new Field(field.name(), ValueDigest.of(field.json())))
                 .toList();
         return new Write(
                 write.tag(),

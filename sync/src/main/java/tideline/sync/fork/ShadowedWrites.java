@@ -64,7 +64,8 @@ public record ShadowedWrites(long clock, List<Block> copies) {
                 // Nothing counts as reclaimed for an untraced write, so only a tombstone keeps it from being copied.
                 CausalContext forgotten = untraced.contains(write.tag()) ? nothing : reclaimed;
                 if (applied.covers(write.tag())
-                        && RecordProbe.find(write, store, forgotten) == RecordProbe.Finding.LACKED) {
+                        && RecordProbe.find(RecordProbe.withDigests(write), store, forgotten)
+                                == RecordProbe.Finding.LACKED) {
                     lacked.add(write);
                     byKey.computeIfAbsent(write.key(), _ -> new ArrayList<>()).add(write);
                 }

@@ -26,7 +26,8 @@ final class UntracedWrites {
      */
     static TickSet forkedAmong(Consumer<Consumer<Write>> forEachWrite, View view, CausalContext reclaimed) {
         var records = new RecordOutlines(view, List.of());
-        Function<Write, Finding> finding = write -> RecordProbe.find(write, records, reclaimed);
+        Function<Write, Finding> finding =
+                write -> RecordProbe.find(RecordProbe.withDigests(write), records, reclaimed);
         var untraced = new TickSet();
         var standing = new TickSet();
         Map<Long, Long> firstForkedTicks = new HashMap<>();

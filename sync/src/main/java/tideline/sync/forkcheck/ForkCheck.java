@@ -3,6 +3,7 @@ package tideline.sync.forkcheck;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
+import tideline.record.Key;
+import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.custody.Confirmations;
@@ -48,7 +51,7 @@ import tideline.sync.wire.Peer;
  *
  * <pre>
  * Ready   -> Working   some ticks are unchecked, and no fork is open
- * Working -> Asked     the log has given their hashes, or for a peer whose log has moved on, the writes without their values
+ * Working -> Asked     the log has given their hashes, or for a peer whose log has moved on, the writes with digests for values
  * Asked   -> Working   the answer has come, and is being verified; or the peer cannot tell by its log
  * Working -> Ready     some are the same, or a fork, or nobody can tell</pre>
  */
@@ -65,8 +68,15 @@ public final class ForkCheck implements LinkFeature {
 
     private record Working() implements Phase {}
 
-    /** @param writes how many, from the start of the span */
-    private record Asked(TickSpan span, int writes, boolean isProbe) implements Phase {
+    /**
+     * @param writes how many, from the start of the span
+     * @param probed their records, in order, if the peer is to go by those
+     */
+    private record Asked(TickSpan span, int writes, List<Key> probed) implements Phase {
+        boolean isProbe() {
+            return !probed.isEmpty();
+        }
+
         TickSpan ticks() {
             return new TickSpan(span.clock(), span.afterTick(), span.afterTick() + writes);
         }
@@ -273,7 +283,9 @@ public final class ForkCheck implements LinkFeature {
             } else if (mostPages > 1 && span.afterTick() + hashes.size() < span.lastTick()) {
                 addPages(span, List.of(Page.of(hashes)));
             } else {
-                ask(span, hashes.size(), new CompareWrites(span.clock(), span.afterTick(), hashes));
+                ask(
+                        new Asked(span, hashes.size(), List.of()),
+                        new CompareWrites(span.clock(), span.afterTick(), hashes));
             }
         });
     }
@@ -284,7 +296,7 @@ public final class ForkCheck implements LinkFeature {
                 takeVerdict(span, 0, 0, List.of());
             } else {
                 ask(
-                        new Verifying(new Asked(span, hashes.size(), false)),
+                        new Verifying(new Asked(span, hashes.size(), List.of())),
                         new CompareWrites(span.clock(), span.afterTick(), hashes));
             }
         });
@@ -328,12 +340,13 @@ public final class ForkCheck implements LinkFeature {
         work(
                 () -> Optional.ofNullable(RecordProbe.questionAbout(span, env)),
                 question -> question.ifPresentOrElse(
-                        block -> ask(span, block.writeCount(), new ProbeWrites(block.bytes())),
+                        block -> ask(
+                                new Asked(
+                                        span,
+                                        block.writeCount(),
+                                        block.writes().stream().map(Write::key).toList()),
+                                new ProbeWrites(block.bytes())),
                         () -> judgeUnseen(span)));
-    }
-
-    private void ask(TickSpan span, int writes, Message question) {
-        ask(new Asked(span, writes, question instanceof ProbeWrites), question);
     }
 
     private void ask(Phase asked, Message question) {
@@ -370,7 +383,8 @@ public final class ForkCheck implements LinkFeature {
             carryOn();
         } else if (asked.isProbe()) {
             TickSpan forked = withUntold(differing);
-            report(forked, isNewStoreEnough(forked) ? ForkCopies.countersIn(copies, env) : copies, true);
+            Set<Key> rewritten = Set.copyOf(asked.probed().subList(answer.same(), asked.writes()));
+            report(forked, isNewStoreEnough(forked) ? ForkCopies.atRiskIn(copies, rewritten, env) : copies, true);
         } else {
             report(withUntold(differing), copies, !withUntold(differing).equals(differing));
         }

@@ -3,13 +3,17 @@ package tideline.simulator.scripted.counters;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.log.LogLimits;
+import tideline.record.Merge;
+import tideline.record.Op;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.Revert;
+import tideline.sync.model.ReplicaEvent;
 
 /** A machine that is reverted with its memory and its wall clock continues one running total twice. */
 class ForkedCountersTest extends CounterScript {
@@ -42,6 +46,25 @@ class ForkedCountersTest extends CounterScript {
             finish();
             requireExactSum(true);
         }
+    }
+
+    /** A writer whose stamps are ahead of its wall clock only counts them up, so both branches have the same ones. */
+    @RepeatedTest(SEEDS)
+    void andThoughBothBranchesEndWithTheSameTagAndStamp() {
+        Machine depot = addDepots(2).getFirst();
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        save(train, 1);
+        train.jumpWallClock(-RETENTION.toMillis());
+        revert = new Revert(fleet, train, 0, true);
+        increment(2);
+        outlastTheLogs(depot);
+        fleet.network().isolate(train);
+        revert.revert();
+        increment(2);
+
+        finish();
+        requireExactSum(true);
     }
 
     @RepeatedTest(SEEDS)
@@ -112,6 +135,27 @@ class ForkedCountersTest extends CounterScript {
                 assertTrue(sums.stream().anyMatch(revert::isExact), () -> depot + " shows " + sums);
             }
         }
+    }
+
+    /** The original has never sent the write, and so takes it for a fork unless the depot can show that it had it. */
+    @RepeatedTest(SEEDS)
+    void anUpdateThatACopyOfItsDiskHasDeliveredStaysDeleted() {
+        Machine depot = addDepots(2).getFirst();
+        train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.network().isolate(train);
+        update(train, inc(1), add(1));
+        train.replaceStoreWhenGivenUp();
+        Machine clone = fleet.addClone(train);
+        fleet.runUntil(() -> read(depot, ID) != null);
+        fleet.scrap(clone);
+        save(depot, Op.DELETE, Merge.KEEP, ID);
+        outlastTheLogs(depot);
+
+        finish();
+
+        requireEverywhere("s");
+        assertFalse(wasReported(ReplicaEvent.ForkFound.class));
     }
 
     private void fork(int secondIncrements, boolean outlastsLogs) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.record.Field;
+import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
@@ -55,6 +56,29 @@ class OldForksTest extends Script {
         train.cutPower();
 
         finish();
+    }
+
+    /** A writer whose stamps are ahead of its wall clock only counts them up, so both branches have the same ones. */
+    @RepeatedTest(SEEDS)
+    void twoWritesThatDifferOnlyInTheirValuesBothSurvive() {
+        Machine train = startReclaimingFleet();
+        save(train, 1);
+        train.jumpWallClock(-RETENTION.toMillis());
+        revert = new Revert(fleet, train, 0);
+        var key = new Key(Ledger.FORKED_COLLECTION, "reading");
+        revert.put(key, Field.of("n", "\"before the revert\""));
+        passTime(fleet.at("depot-1"));
+        fleet.network().isolate(train);
+        revert.revert();
+        revert.put(key, Field.of("n", "0"));
+        fleet.runUntil(revert::areAllAnswered);
+
+        finish();
+
+        for (Machine machine : fleet.machines()) {
+            Merged record = machine.process().store().shown().get(key);
+            assertEquals(1, record.conflicts().size(), () -> machine + " shows " + record);
+        }
     }
 
     @RepeatedTest(SEEDS)
