@@ -27,6 +27,11 @@ final class StrandedCover {
         return isFound;
     }
 
+    /** Whether it will be, unless the depot gets the writes in some other way. */
+    boolean isSuspected() {
+        return lastHopeSinceMillis != null;
+    }
+
     /**
      * For each of the train's verdicts.
      *

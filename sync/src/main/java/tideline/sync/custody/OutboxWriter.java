@@ -2,6 +2,7 @@ package tideline.sync.custody;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.TickSet;
@@ -95,18 +96,33 @@ public final class OutboxWriter {
         if (OutboxRebuild.in(outbox) instanceof OutboxRebuild rebuild) {
             rebuild(rebuild, extent);
         } else {
-            makeParcels(new CausalContext(storage.lineage(), outbox.shown()), new TickSet(), extent);
+            makeParcels(new CausalContext(storage.lineage(), outbox.shown()), new TickSet(), extent, _ -> true);
         }
         outbox.show(extent.newest(), highestStoredStamp());
         outbox.root().stage(OutboxRebuild.KEY, null);
         mayBeBehind = false;
     }
 
+    /**
+     * Makes parcels of the wanted blocks in the log that have none, unless they are safe.
+     *
+     * @throws DiskFullException with some of that done
+     */
+    void keepAgain(CausalContext safe, Predicate<Block> isWanted) {
+        catchUp();
+        makeParcels(safe, keptWrites(), log.extent(), isWanted);
+    }
+
+    private TickSet keptWrites() {
+        var kept = new TickSet();
+        outbox.forEach(entry -> kept.add(entry.parcel().writes()));
+        return kept;
+    }
+
     private void rebuild(OutboxRebuild rebuild, LogExtent extent) {
         var safe = new CausalContext(storage.lineage(), rebuild.safe());
-        var kept = new TickSet();
-        outbox.forEach(entry -> entry.parcel().blocks().forEach(block -> kept.add(block.ranges())));
-        makeParcels(safe, kept, extent);
+        TickSet kept = keptWrites();
+        makeParcels(safe, kept, extent, _ -> true);
         var logged = new CausalContext(storage.lineage(), extent.newest());
         long[] highestStamp = {0};
         List<Parcel> parcels = new ArrayList<>();
@@ -127,7 +143,7 @@ public final class OutboxWriter {
     }
 
     /** A block needs no more than what was logged before it, and that is all that is known of its needs. */
-    private void makeParcels(CausalContext safe, TickSet kept, LogExtent extent) {
+    private void makeParcels(CausalContext safe, TickSet kept, LogExtent extent, Predicate<Block> isWanted) {
         if (safe.covers(extent.newest())) {
             return;
         }
@@ -150,7 +166,10 @@ public final class OutboxWriter {
                     before = log.checkpointBefore(position).held();
                 }
                 // A sparse block covers only settled writes.
-                if (!block.isSparse() && !safe.covers(block.ranges()) && !kept.covers(block.ranges())) {
+                if (!block.isSparse()
+                        && !safe.covers(block.ranges())
+                        && !kept.covers(block.ranges())
+                        && isWanted.test(block)) {
                     kept.add(block.ranges());
                     parcels.add(Parcel.of(before, List.of(block)));
                 }

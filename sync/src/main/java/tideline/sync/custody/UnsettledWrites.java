@@ -158,6 +158,18 @@ public final class UnsettledWrites {
         }
     }
 
+    /** The depots hold only these writes, whatever they have said before. On the commit lane. */
+    void doubtAllBut(CausalContext held) {
+        synchronized (this) {
+            settled = settled.meet(held);
+        }
+        env.outbox().forEach(entry -> {
+            if (!held.covers(entry.parcel().lastTags())) {
+                add(entry.parcel());
+            }
+        });
+    }
+
     /** Their parcels have been discarded. */
     public synchronized void forget(TickSet gone) {
         ticks = ticks.minus(gone);

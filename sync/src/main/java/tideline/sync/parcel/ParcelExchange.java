@@ -2,6 +2,8 @@ package tideline.sync.parcel;
 
 import tideline.sync.custody.Confirmations;
 import tideline.sync.custody.OutboxRoom;
+import tideline.sync.custody.OutboxWriter;
+import tideline.sync.custody.OwnWritesReturn;
 import tideline.sync.custody.ParkedParcels;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.custody.UnverifiedClaims;
@@ -18,8 +20,10 @@ public final class ParcelExchange implements LinkFeature {
     private final Session session;
     private final ParcelSender sender;
     private final ParcelReceiver receiver;
+    private final StrandedNews stranded;
 
-    private ParcelExchange(Session session, ParcelSender sender, ParcelReceiver receiver) {
+    private ParcelExchange(Session session, ParcelSender sender, ParcelReceiver receiver, StrandedNews stranded) {
+        this.stranded = stranded;
         this.session = session;
         this.sender = sender;
         this.receiver = receiver;
@@ -35,15 +39,18 @@ public final class ParcelExchange implements LinkFeature {
             OutboxRoom room,
             UnverifiedClaims claims,
             Admission admission,
-            UnloggedBytes unlogged) {
+            UnloggedBytes unlogged,
+            OutboxWriter writer) {
         var parking = new Parking(env, parked, room);
         var given = new GivenByDepots(env);
+        var ownWrites = new OwnWritesReturn(env, writer, unsettledWrites, confirmations);
         return session -> {
             var route = new ParcelRoute(env, session, confirmations, unsettledWrites, parked, admission, given);
             return new ParcelExchange(
                     session,
                     new ParcelSender(env, session, confirmations, unsettledWrites, parked, claims, route),
-                    new ParcelReceiver(env, session, unsettledWrites, parked, parking, route, unlogged));
+                    new ParcelReceiver(env, session, unsettledWrites, parked, parking, route, unlogged),
+                    new StrandedNews(env, session, ownWrites));
         };
     }
 
@@ -57,12 +64,13 @@ public final class ParcelExchange implements LinkFeature {
             case ParcelMessage.Unsettled unsettled -> session.inbound().on(unsettled);
             case ParcelMessage.Offer offer -> receiver.on(offer);
             case ParcelMessage.ParcelAck ack -> sender.on(ack);
-            case ParcelMessage.Stranded stranded -> session.on(stranded);
+            case ParcelMessage.Stranded verdict -> stranded.on(verdict);
         }
     }
 
     @Override
     public void pump() {
+        stranded.pump();
         sender.pump();
     }
 
@@ -70,5 +78,6 @@ public final class ParcelExchange implements LinkFeature {
     public void close() {
         sender.close();
         receiver.close();
+        stranded.close();
     }
 }

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.outbox.Parcel;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
@@ -90,12 +91,81 @@ class StrandedTrainTest extends Script {
         assertEquals(2, depots.getFirst().status().outbox().parkedWrites());
     }
 
-    /** Its own lost write leaves a hole in its clock, so the depot must give the later one a new tag. */
+    @RepeatedTest(SEEDS)
+    void itsOwnLostWriteOutsideItsScopeOutlivesItsFolder() {
+        fleet.converge();
+        List<DiskImage> images = depots.stream().map(Machine::backUp).toList();
+        save(depots.getLast(), 1);
+        fleet.converge();
+        save(train, Op.PUT, Merge.KEEP, "settled", Field.of("n", "0"));
+        runUntilOutboxIsEmpty(train);
+        rollBackTo(images);
+        fleet.runUntil(() -> isStranded() && !train.status().waitingFor().contains(Wait.forLastParcels("depot-1")));
+
+        train.restore(DiskImage.blank());
+        train.start();
+        fleet.runFor(ofSeconds(10));
+        depots.getFirst().acceptLoss();
+
+        fleet.converge();
+        assertNotNull(read(depots.getLast(), "settled"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void andNeedsNoOperatorIfItFollowsNoOtherLostWrite() {
+        fleet.converge();
+        List<DiskImage> images = depots.stream().map(Machine::backUp).toList();
+        save(train, Op.PUT, Merge.KEEP, "settled", Field.of("n", "0"));
+        runUntilOutboxIsEmpty(train);
+
+        rollBackTo(images);
+
+        fleet.runUntil(() -> depots.getLast().isUp() && read(depots.getLast(), "settled") != null);
+    }
+
+    /** While one depot is away, the train keeps the parcels of writes that have left its log. */
+    @RepeatedTest(SEEDS)
+    void itIsNotCalledStrandedIfOnlyAnotherCarriersParcelNeedsLostWrites() {
+        Machine depot = depots.getFirst();
+        Machine carrier = fleet.addTrain("carrier", "depot-1");
+        fleet.converge();
+        depots.getLast().kill();
+        fleet.network().isolate(carrier);
+        save(carrier, 1);
+        Runnable exit = fleet.network().isolate(train);
+        save(train, Op.PUT, Merge.KEEP, "own", Field.of("n", "1"));
+        Parcel own = train.process()
+                .outbox()
+                .read(0, Integer.MAX_VALUE)
+                .entries()
+                .getLast()
+                .parcel();
+        depot.process()
+                .outbox()
+                .keep(List.of(Parcel.of(carrier.process().log().extent().newest(), own.blocks())));
+        DiskImage image = depot.backUp();
+        fleet.scrap(carrier);
+        exit.run();
+        keepWriting(train);
+        fleet.runFor(BEYOND_RETENTION);
+        keepWriting();
+
+        depot.restore(image);
+        depots.forEach(Machine::start);
+
+        fleet.runUntil(() -> isStranded() || read(depots.getLast(), "own") != null);
+        assertFalse(isStranded());
+    }
+
+    /** Its own lost write has left its log, and leaves a hole in its clock, so the depot must give the later one a new tag. */
     @RepeatedTest(SEEDS)
     void theCommandThatItNamesFreesAWriteThatFollowsALostOneOfItsOwn() {
         fleet.converge();
         List<DiskImage> images = depots.stream().map(Machine::backUp).toList();
         save(train, Op.PUT, Merge.KEEP, "settled", Field.of("n", "0"));
+        keepWriting(depots.getLast());
+        fleet.runFor(BEYOND_RETENTION);
+        keepWriting();
         runUntilOutboxIsEmpty(train);
         rollBackTo(images);
         fleet.runUntil(this::isStranded);
