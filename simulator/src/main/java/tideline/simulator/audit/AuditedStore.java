@@ -2,6 +2,7 @@ package tideline.simulator.audit;
 
 import java.util.random.RandomGenerator;
 import tideline.log.Log;
+import tideline.record.range.Scope;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.WriteSet;
 import tideline.store.api.Store;
@@ -10,6 +11,9 @@ import tideline.store.api.Store;
 public interface AuditedStore extends Store {
     /** Once the lineage has been read, and before anything is applied. */
     void prepareSnapshots(boolean prepares);
+
+    /** Before anything is applied. Only an empty store can be given more ranges than it has. */
+    void restrictTo(Scope scope);
 
     /** Once the log has been replayed, and before the replica starts. */
     default void startIndexes(Log log) {}

@@ -34,7 +34,7 @@ import tideline.testkit.MemoryDisk;
 
 /** Runs the shipped indexes beside a {@code ShippedStore}, and holds their answers against a scan of what it should show. */
 public final class QueryAudit {
-    static final String FOLDER = "indexes";
+    public static final String FOLDER = "indexes";
 
     private static final long VAST_BYTES = 1L << 40;
 

@@ -35,6 +35,7 @@ public final class StorageAudit {
     /** The number of the write at each position, from {@code firstPosition}. */
     private final List<Integer> numbers = new ArrayList<>();
 
+    private final long endAtStart;
     private long firstPosition;
     private WriteSet inLog = WriteSet.EMPTY;
     /** Those of the log's writes that only a sparse block stands for. */
@@ -57,6 +58,7 @@ public final class StorageAudit {
         this.store = store;
         this.held = held;
         this.firstPosition = log.extent().start();
+        this.endAtStart = log.extent().end();
     }
 
     /** What the newest map claims, all of it checked. */
@@ -134,7 +136,10 @@ public final class StorageAudit {
                 .filter(number -> !Ledger.isForked(ledger.write(number).key())));
         WriteSet wanted = ledger.within(store.scope(), certain);
         ledger.requireWithin(wanted, rows, "a slice lacks writes within the scope");
-        ledger.requireWithin(rows.within(certain), wanted, "a slice has writes outside the scope");
+        // A slice from before this start may be of a scope that has since been narrowed.
+        if (firstPosition + numbers.size() >= endAtStart) {
+            ledger.requireWithin(rows.within(certain), wanted, "a slice has writes outside the scope");
+        }
         covered.numbers().forEach(numbers::add);
         inLog = inLog.plus(covered);
         inSlices = inSlices.plus(covered);

@@ -55,6 +55,9 @@ public enum Milestone {
     PARCEL_FROM_SCOPED_TRAIN,
     STRANDED_TRAIN_REPLACED,
     SLICE_FROM_INDEX,
+    SCOPE_WIDENED,
+    /** A {@code keep} write, while a train wrote blind. */
+    REFUSED_OUTSIDE_SCOPE,
 
     // These and all that follow need the shipped store.
     PREPARED_INSTALLED,

@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.record.range.Scope;
 import tideline.simulator.model.WriteSet;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Fleet;
@@ -174,6 +176,19 @@ final class Nemesis {
                     keepCrashingAwayFromDepots(train);
                 });
             });
+        });
+    }
+
+    /** Also restarts scoped trains with other ranges. */
+    void keepChangingScopes(Supplier<Scope> scopes, int longestGapMillis) {
+        later(random.nextInt(longestGapMillis), () -> {
+            Machine train = fleet.anyMachine();
+            if (train.isScoped()) {
+                Scope scope = scopes.get();
+                fleet.tell(() -> train + " restarts with the scope " + scope);
+                train.restartWith(scope);
+            }
+            keepChangingScopes(scopes, longestGapMillis);
         });
     }
 
@@ -406,6 +421,8 @@ final class Nemesis {
         boolean isSafe = !mayDestroyData()
                 && !faults.contains(Fault.CLONE_DISK)
                 && !train.equals(crashing)
+                // The snapshot could not be reached again across the second step of a change of scope.
+                && (!train.isScoped() || (train.isUp() && train.scope().equals(train.wantedScope())))
                 && (!train.settings().hasNeighbours() || wider == WiderFault.REVERTS_AMONG_NEIGHBOURS)
                 && train.settings().role() == Role.TRAIN;
         if (isSafe

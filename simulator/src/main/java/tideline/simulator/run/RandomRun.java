@@ -137,6 +137,9 @@ final class RandomRun {
         if (random.nextBoolean()) {
             nemesis.lieInWait();
         }
+        if (hasScopes && random.nextBoolean()) {
+            nemesis.keepChangingScopes(this::anyScope, oneOf(4_000, 20_000));
+        }
         if (files != null) {
             files.runUntilStopOf(nemesis);
         }

@@ -82,6 +82,9 @@ final class StoreRun {
         fleet.machines().forEach(machine -> fleet.tell(() -> machine.settings() + " " + machine.limits()));
 
         Nemesis nemesis = new Nemesis(fleet, chooseFaults(), null);
+        if (hasScopes && random.nextBoolean()) {
+            nemesis.keepChangingScopes(() -> RandomScopes.any(random), 20_000);
+        }
         // One train stays, since a depot reclaims only what some peer holds.
         List<Machine> leaving = trains.subList(1, trains.size());
         switch (focus) {

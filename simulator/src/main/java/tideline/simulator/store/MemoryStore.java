@@ -74,6 +74,15 @@ public final class MemoryStore implements AuditedStore {
     }
 
     @Override
+    public void restrictTo(Scope scope) {
+        SortedMap<Key, RecordState> records = new TreeMap<>(shown.records());
+        records.keySet().removeIf(key -> !scope.contains(key));
+        shown = new StoreContents(
+                records, shown.applied(), shown.highestStamp(), shown.writes(), shown.reclaimed(), scope);
+        flushed = shown;
+    }
+
+    @Override
     public StoreContents shown() {
         return shown;
     }

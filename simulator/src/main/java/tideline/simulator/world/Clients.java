@@ -23,6 +23,7 @@ import tideline.simulator.model.Ledger;
 import tideline.simulator.model.Milestone;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
+import tideline.sync.model.BlindOutsideScopeException;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.WriteOutcome;
 
@@ -105,6 +106,7 @@ public final class Clients {
     public void write(Machine machine, List<Edit> edits, Consumer<WriteOutcome> then) {
         SimulatedProcess process = machine.process();
         long sentAtMillis = fleet.nowMillis();
+        boolean wasRestoring = machine.state() == ReplicaState.RESTORING;
         awaited.add(process);
         process.loop()
                 .run(() -> process.replica().write(edits, outcome -> {
@@ -121,6 +123,17 @@ public final class Clients {
                         case WriteOutcome.Failed(WrongTypeException wrong) ->
                             Violation.unless(
                                     wrong.key().collection().equals("defects"), "%s has the wrong type", wrong.key());
+                        case WriteOutcome.Failed(BlindOutsideScopeException _) -> {
+                            fleet.milestones().count(Milestone.REFUSED_OUTSIDE_SCOPE);
+                            boolean isRestoring = machine.state() == ReplicaState.RESTORING;
+                            List<Edit> allowed = allowedWhileBlind(machine, edits, wasRestoring || isRestoring);
+                            awaited.add(process);
+                            process.loop().schedule(0, () -> {
+                                awaited.remove(process);
+                                write(machine, allowed, then);
+                            });
+                            return;
+                        }
                         case WriteOutcome.Failed(var cause) -> throw cause;
                     }
                     then.accept(outcome);
@@ -208,10 +221,22 @@ public final class Clients {
     /** The API refuses a {@code keep} edit outside the scope if it would need the record, and the client then asks for {@code latest}. */
     public static Edit allowedAt(Machine machine, Edit edit) {
         boolean isRefused = !machine.scope().contains(edit.key())
-                && (edit.op() == Op.DELETE
-                        || edit.fields().stream().anyMatch(field -> field.json() == null)
-                        || machine.state() == ReplicaState.RESTORING);
-        return isRefused ? new Edit(edit.op(), Merge.LATEST, edit.key(), edit.fields(), List.of()) : edit;
+                && (edit.op() == Op.DELETE || edit.fields().stream().anyMatch(field -> field.json() == null));
+        return isRefused ? asLatest(edit) : edit;
+    }
+
+    private static Edit asLatest(Edit edit) {
+        return new Edit(edit.op(), Merge.LATEST, edit.key(), edit.fields(), List.of());
+    }
+
+    /** Only a train that writes blind may refuse a {@code keep} edit outside its scope. */
+    private static List<Edit> allowedWhileBlind(Machine machine, List<Edit> refused, boolean wasRestoring) {
+        List<Edit> edits = refused.stream()
+                .map(edit ->
+                        edit.merge() == Merge.KEEP && !machine.scope().contains(edit.key()) ? asLatest(edit) : edit)
+                .toList();
+        Violation.unless(wasRestoring && !edits.equals(refused), "%s were refused for no cause", refused);
+        return edits;
     }
 
     private Edit anyEdit(Machine machine) {

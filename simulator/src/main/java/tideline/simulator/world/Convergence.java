@@ -77,7 +77,7 @@ public record Convergence(Fleet fleet) {
             List<Merged> records =
                     StoreContents.visible(machine.process().store().shown().records());
             List<Merged> wanted = expected.stream()
-                    .filter(record -> machine.scope().contains(record.key()))
+                    .filter(record -> machine.wantedScope().contains(record.key()))
                     .toList();
             Violation.unless(records.equals(wanted), "%s holds %s, not %s", machine, records, wanted);
         }

@@ -134,6 +134,12 @@ public record DiskImage(
         return new DiskImage(disk, new StoreImage.Blank(), setAside, held, neverRestored);
     }
 
+    /** The log is deleted, and not set aside. */
+    DiskImage withoutLogAndStore() {
+        return new DiskImage(
+                withLogDamaged(_ -> {}).disk, new StoreImage.Blank(), setAside, WriteSet.EMPTY, neverRestored);
+    }
+
     /** Zeroes some bytes of the log, and sets it aside as a server does that meets such damage when it starts. */
     DiskImage withLogDamaged(RandomGenerator random) {
         List<String> segments = disk.list().stream()

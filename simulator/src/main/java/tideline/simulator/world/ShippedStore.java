@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
@@ -69,7 +70,7 @@ final class ShippedStore implements AuditedStore {
     private final VirtualBackground background;
     private final VirtualStoreHost host;
     private final RocksStore store;
-    private final ReadAudit reads;
+    private ReadAudit reads;
     private final OpenHandles snapshots = new OpenHandles();
     private final OpenHandles views = new OpenHandles();
     private @Nullable QueryAudit queries;
@@ -96,11 +97,15 @@ final class ShippedStore implements AuditedStore {
                 pilesUpBands ? (isTrain ? 1_200 : oneOf(2_500, 8_000)) : oneOf(1_200, 8_000, 1 << 20, 1 << 20);
         var budget = new MemtableBudget(backlogBytes / oneOf(1, 2), backlogBytes, oneOf(150, 400, 2_000));
         store = new RocksStore(folder, lineage, budget, host);
-        if (machine.isScoped() && store.applied().isEmpty()) {
-            store.restrictTo(machine.scope());
-        }
         reads = new ReadAudit(fleet.ledger(), store.scope());
         meddleLater();
+    }
+
+    @Override
+    public void restrictTo(Scope scope) {
+        FileTrees.delete(folder.resolve(QueryAudit.FOLDER));
+        store.restrictTo(scope);
+        reads = new ReadAudit(fleet.ledger(), scope);
     }
 
     @Override

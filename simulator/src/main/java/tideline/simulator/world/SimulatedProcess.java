@@ -61,7 +61,7 @@ public final class SimulatedProcess {
         this.atStart = atStart;
         loop = new VirtualLoop(fleet.timeline(), machine, fleet.random());
         store = switch (atStart.store() instanceof StoreImage.Blank ? fleet.newStore() : atStart.store()) {
-            case StoreImage.Blank() -> inMemory(StoreContents.emptyWithin(machine.scope()));
+            case StoreImage.Blank() -> inMemory(StoreContents.EMPTY);
             case StoreImage.InMemory(var flushed) -> inMemory(flushed);
             case StoreImage.InFolder(var folder) -> new ShippedStore(folder, fleet, machine, loop, lineage);
         };
@@ -74,6 +74,7 @@ public final class SimulatedProcess {
         if (!lineage.knows(store.applied()) && !atStart.setAside().isEmpty()) {
             return false;
         }
+        SimulatedScopeChange.narrow(machine.wantedScope(), atStart.disk(), log, store);
         store.prepareSnapshots(fleet.preparesSnapshots());
         outbox = Outbox.open(atStart.outboxFolder(), lineage, machine.limits().segmentBytes());
         if (fleet.losesOutboxesWithLogs() && outbox.isNew()) {
@@ -109,6 +110,9 @@ public final class SimulatedProcess {
                 atStart.fileFolder(top -> new AuditedFileFolder(top, id -> fileAudit.checkGivingUp(machine, id)));
         files = replica.extendWith(facts -> new FileService(
                 new FileEnvironment(machine.fileSettings(), machine.settings(), facts, host, storage), folder, 0));
+        if (!store.scope().equals(machine.wantedScope())) {
+            replica.awaitWiderScope(() -> fleet.timeline().after(0, this::widenScope));
+        }
         replica.start();
         return true;
     }
@@ -216,6 +220,14 @@ public final class SimulatedProcess {
 
     FileService files() {
         return Objects.requireNonNull(files);
+    }
+
+    private void widenScope() {
+        if (!ended) {
+            fleet.tell(() -> machine + " starts again with an empty log and store, for its new scope");
+            fleet.milestones().count(Milestone.SCOPE_WIDENED);
+            machine.restartFrom(DiskImage::withoutLogAndStore);
+        }
     }
 
     private int countSavedDepots() {

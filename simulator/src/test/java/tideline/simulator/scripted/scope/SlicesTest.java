@@ -238,6 +238,23 @@ class SlicesTest extends Script {
         finish();
     }
 
+    /** An empty store can take any scope at once. */
+    @RepeatedTest(SEEDS)
+    void aTransferThatBeganUnderAnotherScopeIsNotTakenUpAgain() {
+        fleet.limitLogs(new LogLimits(RETENTION.toMillis(), 1 << 30, 2_000));
+        link();
+        miss(200);
+        fleet.runFor(BEYOND_RETENTION);
+        Machine fresh = fleet.addScopedTrain("train-2", SCOPE, "depot-1");
+        fleet.network().setRoute(depot, fresh, NetworkRoute.slow(2));
+        runUntilReceived(fresh, 5, Message.KeyReached.class::isInstance);
+
+        fresh.restartWith(Scope.parse(List.of("notes/0..1")));
+
+        finish();
+        assertNotNull(read(fresh, "1.1"));
+    }
+
     @RepeatedTest(SEEDS)
     void recordsAreComparedWithinTheScope() {
         fleet.tune(TUNING.withScrubRate(100_000));

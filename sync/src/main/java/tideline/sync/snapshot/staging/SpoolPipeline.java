@@ -52,7 +52,7 @@ final class SpoolPipeline {
     SpoolPipeline(Environment env, Consumer<DiscardReason> onFailure) {
         this.env = env;
         this.onFailure = onFailure;
-        spool = new TransferSpool(env.storage().disk());
+        spool = new TransferSpool(env);
         loader = new SpoolLoader(env, spool);
     }
 

@@ -44,9 +44,7 @@ public final class StagedTransfer {
         position = new TransferPosition(env.lineage());
         idleTime = new IdleTime(env);
         trains = new ContributingTrains(env);
-        List<String> files = env.storage().disk().list();
-        files.stream().filter(TransferSpool::isLeftover).forEach(env.storage().disk()::delete);
-        if (files.contains(TransferSpool.FILE)) {
+        if (TransferSpool.deleteLeftovers(env)) {
             keepFirst(Long.MAX_VALUE);
         } else {
             // The store may still have files of a spool that is gone.

@@ -1,14 +1,18 @@
 package tideline.sync.snapshot.staging;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FramedFile;
+import tideline.record.range.Scope;
+import tideline.sync.host.Environment;
 import tideline.sync.wire.Message;
 
 /**
@@ -18,21 +22,49 @@ import tideline.sync.wire.Message;
  * <p>Blocks on the disk. One thread may append while another reads what was appended before.
  */
 final class TransferSpool {
-    static final String FILE = "incoming-snapshot";
+    private static final String FILE = "incoming-snapshot";
 
     /** @param next the offset of the entry after it */
     record Found(SpoolEntry entry, long next) {}
 
     private final Disk disk;
+    private final String name;
     private @Nullable FramedFile file;
 
-    TransferSpool(Disk disk) {
-        this.disk = disk;
+    TransferSpool(Environment env) {
+        disk = env.storage().disk();
+        name = nameFor(env.store().scope());
+    }
+
+    /**
+     * Deletes what an old release left, and a transfer that began under another scope. The slices in that one, and the files
+     * that the store has staged from it, may lack records of this scope.
+     *
+     * @return whether there is a spool left
+     */
+    static boolean deleteLeftovers(Environment env) {
+        Disk disk = env.storage().disk();
+        String own = nameFor(env.store().scope());
+        List<String> leftovers = disk.list().stream()
+                .filter(name -> name.startsWith(FILE) ? !name.equals(own) : isOfOldRelease(name))
+                .toList();
+        if (!leftovers.isEmpty()) {
+            leftovers.forEach(disk::delete);
+            disk.syncFolder();
+        }
+        return disk.list().contains(own);
     }
 
     /** Release 0.3.0 set transfers aside under these names, and noted who had sent them. */
-    static boolean isLeftover(String name) {
+    private static boolean isOfOldRelease(String name) {
         return name.startsWith("incoming-parked") || name.equals("incoming-caller");
+    }
+
+    private static String nameFor(Scope scope) {
+        var out = new ByteWriter();
+        scope.writeTo(out);
+        String suffix = "-" + HexFormat.of().toHexDigits(Checksums.of(out.buffer(), 0, out.size()));
+        return scope.isAll() ? FILE : FILE + suffix;
     }
 
     void append(List<SpoolEntry> entries) {
@@ -64,7 +96,7 @@ final class TransferSpool {
 
     void delete() {
         close();
-        disk.delete(FILE);
+        disk.delete(name);
     }
 
     private void close() {
@@ -84,7 +116,7 @@ final class TransferSpool {
 
     private FramedFile open() {
         if (file == null) {
-            file = new FramedFile(disk.open(FILE));
+            file = new FramedFile(disk.open(name));
         }
         return file;
     }
