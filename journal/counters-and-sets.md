@@ -80,3 +80,5 @@ A set of 10,000 strings takes 12.1 ms to read, and 6.3 ms to add to. Increments 
 A fleet without counters pays one look at each name of a block's shapes. `bench catch-up` with 2 million writes ran three times on each build, alternately, on a very busy machine. The train took 4.9, 5.5 and 5.1 CPU-seconds before, and 5.5, 6.1 and 4.2 after. The link carried 9.22 bytes a write on both. That shows no cost, but could hide one of a tenth. A first attempt made the new build look slower, because only the old one had its cache for quick starts. The first 40 fixed seeds take exactly the same steps on both builds.
 
 Of the fresh seeds with `--counters`, six have failed, among about 2,400 with and without damage, scopes and the real store. In one, a fork's first set had left the logs, so an increment from before the snapshot counted twice, and the conflict had only a lower bound. No bounded counter can prevent that, and the check now allows that one increment if a conflict shows. In one, replicas differed while a fork's copies still left their originals. It passed once they no longer did, and was not traced further. Two were faults of the simulator: it reverted an older replica that then could not be upgraded, and it repeated a snapshot's writes under another clock. The fifth was a scoped train's log, and not a counter. The sixth, `--damage` seed 806279631787, never came to rest. After `accept-loss` a replica goes through its blind writes every few seconds, and each pass wrote their marks again. A pass now writes only the marks that the record lacks.
+
+Later, 3 of 1,000 fresh seeds failed on 42294490. They were [N820](bugs/N820-probe-takes-two-writes-of-a-fork-for-one.md), [N821](bugs/N821-cancelled-increment-looks-like-a-fork.md) and a fleet with two copies of a depot. The check of a forked counter had also been looser than W70's proof. It now allows a conflict only if the writer has had to probe a peer's records, and the conflict's sum may lack only increments from after the revert.

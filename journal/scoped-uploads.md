@@ -72,14 +72,40 @@ These ran on several commits, after the audits had been corrected.
 
 So CI runs only 88 fixed seeds with scopes. Fresh ones join it once 10,000 in a row have passed.
 
-### Open: a train is called stranded though its parcels would do
+## Giving lost writes back
 
-After depots had lost their disks, a train had a parcel of every write that they lacked, and by the ledger those could all have been admitted. Its depot had parked the same writes, answered that it kept them, admitted none, and called the train stranded. No write was lost, but the fleet needed an operator where a full train's stream would have sufficed.
+Two cases were open after the first sweeps. Both need depots that have lost their disks.
 
-We think that the depot had those writes from another carrier, whose parcel needs all that was in that carrier's log, some of which was gone. [A patch](attempts/stranded-train-resends-its-parcels.patch) has a depot take a stranded train's parcels once more. It cures `--scopes --revocations --seed 291064069285` on 560e7e90. It does not cure `--scopes --seed 103479465996` on 4e555bda, which also has two copies of that train, and we did not find why. It has no scripted test, so it has not been applied. `--scopes --store --seed 190941850998` on 6125b97f looks the same, and was not traced.
+### A train was called stranded though its parcels would do
+
+`--scopes --seed 103479465996` on 4e555bda, `--scopes --revocations --seed 291064069285` on 560e7e90 and `--scopes --store --seed 190941850998` on 6125b97f had one cause. We printed every outbox at the end of each run. The depots had parked the train's writes in parcels that another carrier had made, and such a parcel needs all that was in its carrier's log. In two runs some of that was lost. In the third, two copies of one train had logged the same writes in different orders. The train's own parcels needed less, but a depot takes only one parcel of a write. A full train gets round that by its stream.
+
+| option | verdict |
+|---|---|
+| The depot takes all of a stranded train's parcels once more. | An earlier patch did so. It cured one seed of the two that were tried, and we never found why not the other. It acted only once the train had been called stranded. Each new link would also have added a whole outbox to the depot's. |
+| It asks for them as soon as it has no other hope, and keeps only those that it can admit (`SecondParcels`). | Built. With only this change, each of the three seeds passes on its own commit, and the scripted train never says `stranded`. A train that is really stranded sends its outbox once more on each link, and the depot stores none of it. |
+| Keep the least needs of all the parcels that are offered. | Not built. An offer would have to name needs, which cost 2.7 KB each. |
+
+### A train's own settled writes were lost
+
+A scoped train drops a parcel once two depots have its writes, though its log has them whole for `--log-retention`. If both depots then lost them, the manual's export missed those outside the scope.
+
+When a depot calls it stranded, the train now takes back its word that anything beyond that depot's map is settled, and makes parcels of its own blocks from the log (`OwnWritesReturn`). This is the code that rebuilds a lost outbox. The train says `stranded` only afterwards, so the manual's steps stay safe. If its own writes were all that was lost, the depot admits them and no operator is needed. Otherwise they are parked, and `accept-loss` frees them.
+
+- Other writers' whole blocks are not given back. They may lack signatures, and the train would then never be told that its folder may go.
+- The train waits for the depot's word. It could see for itself that its depot lacks settled writes, but that is also so after every move between depots.
+- The pass reads the log from the depot's map on, and holds up the train's commits meanwhile. We have not timed it.
+
+`StrandedTrainTest` has a test for each case, and each fails without its fix.
+
+## Changes of scope in random runs
+
+Half of the scoped runs now restart trains with other ranges at random. The simulator has its own copy of the server's two steps, and runs the shipped `WiderScope` and `restrictTo`. It found [N822](bugs/N822-transfer-outlives-a-change-of-scope.md) in its first 32 seeds.
+
+The simulated clients had asked for `latest` outside the scope whenever a train was restoring, so no run had met the refusal of a blind `keep` write, or a `keep` write on a new disk. They now send `keep`, and ask for `latest` only after a refusal, which must come from a restoring train.
 
 ## What is left
 
-- A stranded train's own lost writes are often still whole in its log. It could offer them as parcels again, and `accept-loss` could then free them. Today those outside its scope are lost.
+- A stranded train cannot give back its own writes once they have left its log, or if it got them in a slice.
 - A damaged train that was also reverted cannot find its second set of writes outside its scope.
-- Random runs do not change a scope, since the server does that and not `sync`.
+- Random runs never give a full train a scope, or take a train's scope away. The audits take it as fixed whether a replica counts as a copy. Nor do they have the API's refusals of ranges that are being fetched. `ScopeChangeTest` has both.

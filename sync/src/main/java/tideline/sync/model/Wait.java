@@ -116,7 +116,7 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(
                 Reason.OWN_WRITES,
                 depot,
-                "its newest writes have yet to reach " + depot + ", so keep its folder for now");
+                "some of its writes have yet to reach " + depot + ", so keep its folder for now");
     }
 
     public static Wait forAnyDepot() {

@@ -14,6 +14,7 @@ import tideline.record.Op;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.Revert;
 import tideline.sync.model.ReplicaEvent;
+import tideline.sync.model.ReplicaState;
 
 /** A machine that is reverted with its memory and its wall clock continues one running total twice. */
 class ForkedCountersTest extends CounterScript {
@@ -144,6 +145,7 @@ class ForkedCountersTest extends CounterScript {
         train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
         fleet.network().isolate(train);
+        fleet.runUntil(() -> train.state() == ReplicaState.OFFLINE);
         update(train, inc(1), add(1));
         train.replaceStoreWhenGivenUp();
         Machine clone = fleet.addClone(train);
