@@ -12,9 +12,8 @@ While scopes, files and counters were added, the running sweep failed 3 of 12,30
 
 | commit | options | what happens |
 |---|---|---|
-| 2f94b811 | `--counters --seed 629633337502` | After a machine is reverted, its counter shows one sum that is not exact, and no conflict. It was one of 200 seeds, and was not traced, so the fault may be the product's or the audit's. |
-| 6125b97f | `--seed 691387439685` | A train that lacks 499 writes is `current` only 65 s after healing, on a link of 100 ms whose depot reads 100 bytes at a time. It looks like 296627714291 below. It was not traced further. |
-| 6125b97f | `--scopes --store --seed 190941850998` | All three depots lose their disks, and a scoped train says `stranded` although its parcels would do. It looks like [the open case of scoped uploads](scoped-uploads.md), and was not traced. |
+| 6125b97f | `--seed 691387439685` | A train that lacks 499 writes is `current` only 65 s after healing. The seed's links have a socket window of 256 bytes and 100 ms of latency, and its depot reads 100 bytes at a time. The train gets a block of about 550 bytes each 130 ms while clients go on writing, and spends over 20 s in its depot's queue. It looks elsewhere meanwhile, but the other depot has only a snapshot. As in 296627714291 below, we found no fault in the product, and left the seed's limits as they are. |
+| 42294490 | `--counters --seed 964824514487` | A depot is cloned after the others have lost their disks. Each copy learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. It looks like 361562434389 below. |
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
 | 7f750409 | `--revocations --seed 939028398287` | The same. The hub of five depots keeps 3,000 bytes of log and sends 50 kB/s. It gives each of three fellows two or more snapshots in a row, and each install makes that fellow's trains need another. |
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
@@ -27,7 +26,6 @@ While scopes, files and counters were added, the running sweep failed 3 of 12,30
 | 7becd0a9 | `--seed 737134026480` | The fleet misses the minute under load, and converges afterwards. It was not traced. |
 | 7becd0a9 | `--seed 361562434389` | The only depot that was ever level is cloned. Each copy then learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. That needs `accept-loss`, which no operator ran in this seed. It has no scripted test. |
 | 7becd0a9 | `--damage --seed 120326816771` | A depot installs a snapshot, and six trains of a yard then take theirs one after another, 7 s apart. Each stays the others' fetcher for the 6 s in which it puts its snapshot off, probably while it looks for a delta at other depots. The clone plays no part. Two scripts did not reproduce that wait, so a change to `FetcherFitness` that makes such a train give way was not kept. |
-| 560e7e90, 4e555bda | `--scopes --revocations --seed 291064069285`, `--scopes --seed 103479465996` | A scoped train is [called stranded though its parcels would do](scoped-uploads.md#open-a-train-is-called-stranded-though-its-parcels-would-do). |
 | 501eec97 | `--seed 954645070126` | Three trains' roll calls wait for a dead copy of a depot, whose entry only trains have. Depots do not believe trains about depots, so the living copy never outbids it. No fix was tried, and it has no scripted test. |
 
 Most of the seeds above from before 7f750409 were replayed on that commit: all but 730000001488, 296627714291 and the one that was not recorded. They pass there, which proves nothing, since they unfold differently.
@@ -36,6 +34,9 @@ Most of the seeds above from before 7f750409 were replayed on that commit: all b
 
 | seed | commit | cause |
 |---|---|---|
+| `--counters` 629633337502 and 964824514882 | 2f94b811, 42294490 | A probe took two writes of a fork for one, and a counter lacked increments ([N820](bugs/N820-probe-takes-two-writes-of-a-fork-for-one.md)). |
+| `--counters` 964824514839 | 42294490 | A cancelled increment looked like a fork, and a deleted element came back ([N821](bugs/N821-cancelled-increment-looks-like-a-fork.md)). |
+| `--scopes` 103479465996, `--scopes --revocations` 291064069285, `--scopes --store` 190941850998 | 4e555bda, 560e7e90, 6125b97f | A train was [called stranded though its parcels would do](scoped-uploads.md#a-train-was-called-stranded-though-its-parcels-would-do). |
 | `--revocations` 25 | 28be1c66 | In a chain of five depots, the request of `accept-loss` reached the last one through a yard of trains before it came down the chain. That depot's answer then went back through trains, whose word a depot does not take, and each later round ran the same race. A train that a neighbour has asked now gives the depots 2 s of lead. `PossibleHoldersTest.aDepotIsHeardThoughNeighbouringTrains…` failed before. We weighed a second gathering for each depot that a train had asked first, which needs no timing, but also needs a new field in both messages. With the lead, depots that are over 2 s slower than the yard still lose a round. |
 | 917525522367 | f1ddb28c, aee9440a | A depot said `current` without overdue writes. A second machine of their holder's name had ended the target, so only the link's deadlines still held them, and those stopped counting when the holder became a straggler. What is overdue at that moment is now awaited. Our first fix also counted the handshake of a depot that was a straggler already, and let a flapping depot hold everybody up. `StragglersTest.aStragglersOverdueWritesAreAwaited…` fails in the same way without the fix. |
 | 453897116768 | 88d1fb71 | Five wiped depots each waited 20 s before they [believed a train](believing-trains.md). |

@@ -14,7 +14,6 @@ import tideline.record.Op;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.Revert;
 import tideline.sync.model.ReplicaEvent;
-import tideline.sync.model.ReplicaState;
 
 /** A machine that is reverted with its memory and its wall clock continues one running total twice. */
 class ForkedCountersTest extends CounterScript {
@@ -145,7 +144,7 @@ class ForkedCountersTest extends CounterScript {
         train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
         fleet.network().isolate(train);
-        fleet.runUntil(() -> train.state() == ReplicaState.OFFLINE);
+        fleet.runFor(ofSeconds(15));
         update(train, inc(1), add(1));
         train.replaceStoreWhenGivenUp();
         Machine clone = fleet.addClone(train);
