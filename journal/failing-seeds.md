@@ -13,7 +13,7 @@ While scopes, files and counters were added, the running sweep failed 3 of 12,30
 | commit | options | what happens |
 |---|---|---|
 | 6125b97f | `--seed 691387439685` | A train that lacks 499 writes is `current` only 65 s after healing. The seed's links have a socket window of 256 bytes and 100 ms of latency, and its depot reads 100 bytes at a time. The train gets a block of about 550 bytes each 130 ms while clients go on writing, and spends over 20 s in its depot's queue. It looks elsewhere meanwhile, but the other depot has only a snapshot. As in 296627714291 below, we found no fault in the product, and left the seed's limits as they are. |
-| 42294490 | `--counters --seed 964824514487` | A depot is cloned after the others have lost their disks. Each copy learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. It looks like 361562434389 below. |
+| 42294490 | `--counters --seed 964824514487` | The only depot that was ever `current` is cloned. Each copy learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. It looks like 361562434389 below. |
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
 | 7f750409 | `--revocations --seed 939028398287` | The same. The hub of five depots keeps 3,000 bytes of log and sends 50 kB/s. It gives each of three fellows two or more snapshots in a row, and each install makes that fellow's trains need another. |
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
