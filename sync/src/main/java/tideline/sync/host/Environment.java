@@ -6,6 +6,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.Checksums;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
@@ -80,6 +82,13 @@ public record Environment(
     /** Whether this is a train that keeps only some ranges. Its maps then say what it has seen, and not what it could give back. */
     public boolean isScoped() {
         return !store().scope().isAll();
+    }
+
+    /** Tells this replica's scope from those that it has had before. */
+    public int scopeChecksum() {
+        var out = new ByteWriter();
+        store().scope().writeTo(out);
+        return Checksums.of(out.buffer(), 0, out.size());
     }
 
     public SyncTuning tuning() {

@@ -7,11 +7,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
 import tideline.base.bytes.ByteWriter;
-import tideline.base.bytes.Checksums;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FramedFile;
-import tideline.record.range.Scope;
 import tideline.sync.host.Environment;
 import tideline.sync.wire.Message;
 
@@ -33,7 +31,7 @@ final class TransferSpool {
 
     TransferSpool(Environment env) {
         disk = env.storage().disk();
-        name = nameFor(env.store().scope());
+        name = nameIn(env);
     }
 
     /**
@@ -44,7 +42,7 @@ final class TransferSpool {
      */
     static boolean deleteLeftovers(Environment env) {
         Disk disk = env.storage().disk();
-        String own = nameFor(env.store().scope());
+        String own = nameIn(env);
         List<String> leftovers = disk.list().stream()
                 .filter(name -> name.startsWith(FILE) ? !name.equals(own) : isOfOldRelease(name))
                 .toList();
@@ -60,11 +58,8 @@ final class TransferSpool {
         return name.startsWith("incoming-parked") || name.equals("incoming-caller");
     }
 
-    private static String nameFor(Scope scope) {
-        var out = new ByteWriter();
-        scope.writeTo(out);
-        String suffix = "-" + HexFormat.of().toHexDigits(Checksums.of(out.buffer(), 0, out.size()));
-        return scope.isAll() ? FILE : FILE + suffix;
+    private static String nameIn(Environment env) {
+        return env.isScoped() ? FILE + "-" + HexFormat.of().toHexDigits(env.scopeChecksum()) : FILE;
     }
 
     void append(List<SpoolEntry> entries) {
