@@ -58,6 +58,7 @@ What older pages call a *removal* is now a tombstone.
 - [Files](files.md)
 - [The sync call and its checkpoints](sync-checkpoints.md)
 - [The PostgreSQL mirror](postgres-mirror.md)
+- [Offline tablets](tablets.md)
 
 ## Bytes
 

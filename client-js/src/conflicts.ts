@@ -59,5 +59,5 @@ export const fieldLosingUnseen = <T>(record: Stored<T>, patch: object, isLatest:
   });
 
 /** A field may be called "constructor". */
-const own = <Fields extends object>(fields: Fields | undefined, name: keyof Fields) =>
+export const own = <Fields extends object>(fields: Fields | undefined, name: keyof Fields) =>
   fields && Object.hasOwn(fields, name) ? fields[name] : undefined;

@@ -33,6 +33,24 @@ export class NotSent extends NoAnswer {
   }
 }
 
+/** A tablet could not store something, and so has changed nothing. */
+export class NotStored extends Error {
+  override readonly name = "NotStored";
+  readonly isFull: boolean;
+
+  constructor(cause: unknown) {
+    const { name, message } = cause as Error;
+    const isFull = name === "QuotaExceededError";
+    super(isFull ? "The browser has no room left for this site." : `IndexedDB cannot be used: ${message}`, { cause });
+    this.isFull = isFull;
+  }
+}
+
+/** A tablet's copy was made with another token or key, or a replica has refused its token. Its queue is kept. */
+export class Locked extends Error {
+  override readonly name = "Locked";
+}
+
 /** Node's codes for a failure that can only come before a request is written. */
 const UNREACHABLE = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$/;
 const UNTRUSTED = /^(CERT_|ERR_TLS_CERT_|UNABLE_TO_(GET|VERIFY)_|(DEPTH_ZERO_)?SELF_SIGNED_CERT)/;

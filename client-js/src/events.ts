@@ -112,7 +112,7 @@ class EventParser {
   }
 }
 
-function pause(millis: number, signal?: AbortSignal): Promise<void> {
+export function pause(millis: number, signal?: AbortSignal): Promise<void> {
   return new Promise((resolve) => {
     const wake = () => {
       clearTimeout(timer);

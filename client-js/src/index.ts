@@ -1,8 +1,11 @@
 export type { Collection } from "./collection.js";
 export { choices } from "./conflicts.js";
-export { NoAnswer, NotSent, Refused } from "./errors.js";
+export { Locked, NoAnswer, NotSent, NotStored, Refused } from "./errors.js";
 export type * from "./files.js";
 export type { Connection } from "./http.js";
+export type * from "./offline/collection.js";
+export type { Offline } from "./offline/offline.js";
+export type * from "./offline/types.js";
 export type * from "./query.js";
 export type { components, paths } from "./schema.js";
 export type { SyncLine, SyncOptions } from "./sync.js";

@@ -26,6 +26,11 @@ export type SyncLine =
   Schemas["SyncRecord"] | Schemas["SyncRemoved"] | Schemas["SyncReset"] | Omit<Schemas["SyncCheckpoint"], "keep">;
 
 export async function* sync(http: Http, options: SyncOptions): AsyncGenerator<SyncLine, void> {
+  for await (const [line] of await openSync(http, options)) yield line;
+}
+
+/** Returns once the replica has begun to answer. Each line comes with its text. */
+export async function openSync(http: Http, options: SyncOptions) {
   requireKnown(options, ["scope", "checkpoint", "live", "tags", "within", "waitFor", "timeout", "signal"]);
   const { scope, checkpoint, live, tags, within, waitFor, timeout, signal } = options;
   const call = http.POST("/v1/sync", {
@@ -34,16 +39,19 @@ export async function* sync(http: Http, options: SyncOptions): AsyncGenerator<Sy
     parseAs: "stream",
     signal,
   });
-  const bytes = await download(call, signal);
+  return linesOfSync(await download(call, signal), options);
+}
+
+async function* linesOfSync(bytes: Bytes, { live, signal }: SyncOptions): AsyncGenerator<[SyncLine, string], void> {
   let last = "";
   for await (const text of linesOf(unlessSilent(bytes), signal)) {
     const line = JSON.parse(text) as Schemas["SyncLine"];
     if ("checkpoint" in line) {
       const { keep = 0, ...rest } = line;
       last = last.slice(0, keep) + line.checkpoint;
-      yield { ...rest, checkpoint: last };
+      yield [{ ...rest, checkpoint: last }, text];
     } else {
-      yield line;
+      yield [line, text];
     }
   }
   if (live || !last) throw new NoAnswer("the replica has ended the sync");

@@ -15,6 +15,8 @@ import {
   waiting,
   waitingToOpen,
 } from "./http.js";
+import type { Offline } from "./offline/offline.js";
+import type { OfflineOptions } from "./offline/types.js";
 import type { Index } from "./query.js";
 import { type Bytes, download, linesOf, type OpenStream, overFetch, overWebSocket } from "./streams.js";
 import { sync, type SyncLine, type SyncOptions } from "./sync.js";
@@ -57,6 +59,7 @@ const readingRanges = (options: ScopeOptions) => ({
 /** One replica, usually the one beside the application. It holds nothing open, so there is nothing to close. */
 export class Tideline {
   readonly users: Users;
+  readonly #connection: Connection;
   readonly #http: Http;
   readonly #openStream: OpenStream;
   readonly #ticketUrl: TicketUrl;
@@ -64,6 +67,7 @@ export class Tideline {
   constructor(connection: Connection) {
     const { url, webSockets = "location" in globalThis } = connection;
     if (/[?#]/.test(url)) throw new RangeError(`A replica's URL has no "?" or "#": ${url}`);
+    this.#connection = connection;
     this.#http = connect(connection);
     this.users = new Users(this.#http);
     this.#ticketUrl = ticketUrls(this.#http, url);
@@ -73,6 +77,17 @@ export class Tideline {
   collection<T extends object = Body>(name: string): Collection<T> {
     if ([".", ".."].includes(name)) throw new RangeError(`"${name}" is not a collection's name`);
     return new Collection<T>(this.#http, this.#openStream, this.#ticketUrl, name);
+  }
+
+  /** Opens this user's copy of some records in the browser, which can be read and edited with no replica in reach. */
+  async offline(options: OfflineOptions): Promise<Offline> {
+    // Loaded only now, so that other programs do without its libraries.
+    return (await import("./offline/offline.js")).Offline.open(this.#connection, options);
+  }
+
+  /** Deletes this user's copy **with its unsent edits**, whichever token made it. */
+  async eraseOffline(options: Pick<OfflineOptions, "name"> = {}): Promise<void> {
+    return (await import("./offline/offline.js")).Offline.erase(this.#connection, options);
   }
 
   /** Saves up to 10,000 writes in order, all or nothing on this replica. There is a tag for each. */

@@ -1,36 +1,19 @@
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
-import { once } from "node:events";
-import { readFileSync } from "node:fs";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
 import { after, type TestContext, test } from "node:test";
 import { chromium } from "playwright-core";
 import type * as Client from "tideline-client";
+import { executablePath, serve, skip } from "./chromium.js";
 import { Replica, TOKEN } from "./replica.js";
 
 /** What the page below gives to the functions that run in it. */
 declare const train: Client.Tideline;
 declare const seen: Record<string, unknown>;
 
-const PAGE = `
-  <script type="importmap">{"imports": {"openapi-fetch": "/node_modules/openapi-fetch/dist/index.mjs"}}</script>
-  <script type="module">
-    import { Tideline } from "/dist/index.js";
-    window.train = new Tideline(Object.fromEntries(new URLSearchParams(location.search)));
-    window.seen = {};
-  </script>`;
+const origin = await serve(`
+  import { Tideline } from "tideline-client";
+  window.train = new Tideline(Object.fromEntries(new URLSearchParams(location.search)));
+  window.seen = {};`);
 
-const site = createServer(({ url = "" }, answer) => {
-  const isScript = /\.m?js$/.test(url);
-  answer.setHeader("Content-Type", isScript ? "text/javascript" : "text/html");
-  answer.end(isScript ? readFileSync(new URL(`..${url}`, import.meta.url)) : PAGE);
-});
-await once(site.listen(0, "127.0.0.1").unref(), "listening");
-const origin = `http://127.0.0.1:${(site.address() as AddressInfo).port}`;
-
-const executablePath = execSync("command -v chromium || true", { encoding: "utf8" }).trim();
-const skip = !executablePath && !process.env.CI && "chromium is not installed";
 const browser = skip ? undefined : await chromium.launch({ executablePath });
 after(() => browser?.close());
 

@@ -33,6 +33,7 @@ const NOT_NEEDED: Record<string, RegExp> = {
   "these are for people and monitors": /^get(Metrics|Health|OpenApi|Page)$/,
   "only `tideline import` sends salvaged writes": /^writeBatch (salvaged|written_by)$/,
   "a feed resumes by `from`, which a WebSocket can send too": /^followChanges Last-Event-ID$/,
+  "only an offline copy sends these, and it needs a browser": /^checkDeliveries\b| Tideline-Key-Mark$/,
   "the client pages by itself": /^(listConflicts (after|limit)|getHistory after)$/,
   "a count has no page": /^(query|liveQuery)\+count (sort|fields|limit|bookmark)$/,
 };

@@ -35,6 +35,7 @@ class OpenApiOptionsTest {
             "each edit has its own rule", "writeBatch \\?merge",
             "these are for people and monitors", "get(Metrics|Health|OpenApi|Page)",
             "only a browser needs tickets", "issueTicket|.* \\?ticket",
+            "only a tablet keeps a queue", "checkDeliveries( .*)?|.* Tideline-Key-Mark",
             "the client pages by itself", "(listConflicts|getHistory) \\?after");
 
     private final JsonNode api;

@@ -16,6 +16,7 @@ import tideline.files.content.CopyKind;
 import tideline.files.content.FileFolder;
 import tideline.files.content.FileId;
 import tideline.files.fetch.FileFetcher;
+import tideline.files.fetch.KeeperSearch;
 import tideline.files.fetch.Prefetcher;
 import tideline.files.host.FileEnvironment;
 import tideline.files.keep.FileDelivery;
@@ -85,6 +86,11 @@ public final class FileService implements Extension {
     /** Says whether another depot has a file that was uploaded here. */
     public void checkOnPeer(FileId id, Consumer<Boolean> then) {
         catalog.load(id, () -> then.accept(delivery.isOnPeer(id)));
+    }
+
+    /** As {@link #checkOnPeer}, for a file that was uploaded anywhere. It asks the depots that should keep it. */
+    public void checkOnKeeper(FileId id, Consumer<Boolean> then) {
+        KeeperSearch.run(env, router, id, then);
     }
 
     /** Whoever stops a depot may be about to wipe it, so from now on it promises to keep nothing. */

@@ -46,6 +46,8 @@ public enum Limit {
 
     USER_BYTES(16 << 10, 413, "A user or a role may have %s bytes. Give fewer ranges."),
     USER_RANGES(256, 400, "A user or a role may read %s ranges, and write as many. Give wider ones."),
+    DELIVERY_TAGS(2_000, 400, "A question about deliveries may have %s tags. Ask in several."),
+    DELIVERY_KEYS(32, 400, "A question about deliveries may have %s keys, and as many files. Ask in several."),
     USER_ROLES(16, 400, "A user may have %s roles. Combine some."),
     USER_TOKENS(1_000, 409, "A user may have %s tokens. Revoke some."),
 

@@ -92,7 +92,8 @@ class OpenApiIT {
                 String refusal = call(400, operation, depot + pathTo(operation, "D2") + "?unknown=1", NO_HEADERS)
                         .getFirst();
                 String taken = refusal.substring(refusal.indexOf('[') + 1, refusal.indexOf(']'));
-                assertEquals(api.queryParameters(operation), Set.of(taken.split(", ")), operation.path());
+                Set<String> names = taken.isEmpty() ? Set.of() : Set.of(taken.split(", "));
+                assertEquals(api.queryParameters(operation), names, operation.path());
             }
         }
     }

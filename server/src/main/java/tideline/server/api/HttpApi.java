@@ -47,6 +47,7 @@ import tideline.server.api.files.FileWrites;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.ScopeHeader;
 import tideline.server.api.json.StateHeader;
+import tideline.server.api.mirror.DeliveryCall;
 import tideline.server.api.mirror.SyncCall;
 import tideline.server.api.queries.IndexCalls;
 import tideline.server.api.queries.QueryCalls;
@@ -154,6 +155,7 @@ public final class HttpApi implements Handler {
                 Route.of("GET /v1/records/*?prefix&after&limit&" + WITHIN, READ, reads::scan),
                 Route.of("GET /v1/export?scope&" + WITHIN, READ, reads::export),
                 Route.of("POST /v1/sync?within&wait_for&timeout", READ, syncs::sync),
+                Route.of("POST /v1/deliveries", READ, new DeliveryCall(name, replica, files, repeats)::answer),
                 Route.of("GET /v1/conflicts?collection&after&limit&" + WITHIN, READ, queries::conflicts),
                 Route.of("POST /v1/query?" + WITHIN, READ, queries::query),
                 Route.of("GET /v1/query/live?q&ticket&" + WITHIN, READ, whenRestored(queries::live)),

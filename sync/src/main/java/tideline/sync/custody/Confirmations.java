@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
@@ -261,6 +262,18 @@ public final class Confirmations {
     /** Whether any peer has it, be that only a neighbour. */
     public boolean isOnPeer(Tag tag) {
         return isClaimed(tag) && (lastCopy == null || isClaimed(lastCopy));
+    }
+
+    /** The writes, whoever made them, that some depot is known to hold. A train without neighbours has others' from no one else. */
+    public Predicate<Tag> onDepots() {
+        CausalContext logged = env.causalContext(env.newest());
+        CausalContext own = env.causalContext(confirmed);
+        CausalContext others = env.settings().hasNeighbours() ? env.causalContext(heldByDepots) : logged;
+        return env.isDepot()
+                ? logged::covers
+                : tag -> env.name().equals(env.lineage().writerOf(tag.clock()))
+                        ? own.covers(tag) && isOnPeer(tag)
+                        : others.covers(tag);
     }
 
     private boolean isClaimed(Tag tag) {

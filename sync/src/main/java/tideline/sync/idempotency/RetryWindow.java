@@ -41,7 +41,7 @@ public final class RetryWindow {
     private final OwnEntry own;
     private final IdempotencyRecordFile idempotencyRecords;
 
-    private long diskInRoster;
+    private volatile long diskInRoster;
     private boolean hasMetUnread;
     private volatile long vmGeneration;
     private volatile @Nullable Opening opening;
@@ -75,6 +75,11 @@ public final class RetryWindow {
         }
         return Optional.ofNullable(opening)
                 .map(open -> new Open(HexFormat.of().toHexDigits(open.idForClients()), ageMillisOf(open)));
+    }
+
+    /** As {@link Open#diskId}, also while it is closed. From any thread. */
+    public String diskId() {
+        return current().map(Open::diskId).orElseGet(() -> HexFormat.of().toHexDigits(diskInRoster));
     }
 
     /** After each change of the disk's stage, and as time passes. */

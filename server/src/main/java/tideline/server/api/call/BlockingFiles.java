@@ -2,9 +2,13 @@ package tideline.server.api.call;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -26,6 +30,8 @@ import tideline.files.link.FileReply.Outcome;
 public final class BlockingFiles {
     private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(2).toNanos();
     private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
+
+    public record Whereabouts(boolean isHere, boolean isOnDepot) {}
 
     private final BlockingReplica replica;
     private final FileService files;
@@ -87,6 +93,31 @@ public final class BlockingFiles {
             }
         }
         return true;
+    }
+
+    /** A depot that does not answer in time counts as lacking the file. */
+    public List<Whereabouts> locate(List<FileId> ids, Duration timeout) throws IOException {
+        Map<FileId, Boolean> onKeeper = new ConcurrentHashMap<>();
+        Set<FileId> distinct = Set.copyOf(ids);
+        if (!ids.isEmpty()) {
+            replica.awaitCondition(
+                    then -> {
+                        distinct.forEach(id -> files.checkOnKeeper(id, isHeld -> {
+                            onKeeper.put(id, isHeld);
+                            if (onKeeper.size() == distinct.size()) {
+                                then.run();
+                            }
+                        }));
+                        return () -> {};
+                    },
+                    timeout,
+                    () -> false);
+        }
+        List<Whereabouts> found = new ArrayList<>();
+        for (FileId id : ids) {
+            found.add(new Whereabouts(isStored(id), onKeeper.getOrDefault(id, false)));
+        }
+        return found;
     }
 
     /**

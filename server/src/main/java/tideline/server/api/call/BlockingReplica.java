@@ -111,6 +111,16 @@ public final class BlockingReplica {
         return replica.retryWindow();
     }
 
+    public String diskId() {
+        return replica.diskId();
+    }
+
+    public List<Boolean> areOnDepot(List<Tag> tags) throws IOException {
+        return tags.isEmpty()
+                ? List.of()
+                : ask(() -> tags.stream().map(replica.onDepots()::test).toList());
+    }
+
     public boolean mayRegainWrites() {
         return replica.mayRegainWrites();
     }

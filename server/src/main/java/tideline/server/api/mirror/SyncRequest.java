@@ -31,7 +31,7 @@ record SyncRequest(
                 given.get("tags") instanceof InputNode tags && tags.truth());
     }
 
-    private static SyncCheckpoint checkpointIn(InputNode member) {
+    static SyncCheckpoint checkpointIn(InputNode member) {
         String text = member.string();
         try {
             return SyncCheckpoint.parse(text);

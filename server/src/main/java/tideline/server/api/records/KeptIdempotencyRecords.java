@@ -28,6 +28,7 @@ final class KeptIdempotencyRecords {
     private final long startNanos;
 
     private int heapBytes;
+    private boolean hasForgotten;
     private long keptSinceNanos;
     private long nextProbeNanos;
 
@@ -58,6 +59,28 @@ final class KeptIdempotencyRecords {
     /** How far back no idempotency record of this run is missing. */
     synchronized long reachMillis() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - keptSinceNanos);
+    }
+
+    /** See {@link KeyMark#newest}. */
+    synchronized String newest() {
+        return savedNanos.isEmpty() ? "" : nameOf(savedNanos.lastEntry().getKey());
+    }
+
+    /** Whether none is missing of those that came after one which was the {@link #newest}. */
+    synchronized boolean hasAllAfter(String newest) {
+        if (file.hasUnread()) {
+            return false;
+        }
+        // The file drops none before it has enough to fill this.
+        return newest.isEmpty()
+                ? !hasForgotten && heapBytes < MAX_BYTES / 2
+                : byKeyHash.getOrDefault(RequestIdentity.keyHashIn(newest), List.of()).stream()
+                        .anyMatch(kept -> nameOf(kept).equals(newest));
+    }
+
+    private static String nameOf(IdempotencyRecord idempotencyRecord) {
+        return RequestIdentity.keyHashIn(idempotencyRecord.key()) + "-"
+                + idempotencyRecord.lastTag().tick();
     }
 
     void add(IdempotencyRecord idempotencyRecord) {
@@ -93,6 +116,7 @@ final class KeptIdempotencyRecords {
     private void forgetOldest() {
         Map.Entry<IdempotencyRecord, Long> oldest = savedNanos.pollFirstEntry();
         keptSinceNanos = oldest.getValue();
+        hasForgotten = true;
         heapBytes -= heapBytesOf(oldest.getKey());
         byKeyHash.computeIfPresent(RequestIdentity.keyHashIn(oldest.getKey().key()), (_, idempotencyRecords) -> {
             idempotencyRecords.remove(oldest.getKey());

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,10 @@ import tideline.sync.idempotency.RetryWindow;
  *
  * <p>A disk that may lack keys refuses an unknown one during its {@link RetryWindow}, unless the request names this disk.
  * A client does so only if the keys reach back to its first attempt. A header that said "first attempt" would not do, since
- * a browser or a proxy resends it unchanged. Thread-safe.
+ * a browser or a proxy resends it unchanged.
+ *
+ * <p>A client whose retry may come days later, or reach another replica, sends a {@link KeyMark} from before its first
+ * attempt. An unknown key is then refused by any disk but the one that has kept every key since that mark. Thread-safe.
  */
 public final class RepeatedWrites {
     private static final String KEY_HEADER = "Idempotency-Key";
@@ -47,6 +51,17 @@ public final class RepeatedWrites {
         Response run() throws IOException;
     }
 
+    /** What has become of the requests with one key. */
+    public sealed interface Fate {
+        record Saved(List<Tag> tags) implements Fate {}
+
+        record Unsaved() implements Fate {}
+
+        record UnderWay() implements Fate {}
+
+        record Unknown() implements Fate {}
+    }
+
     private final BlockingReplica replica;
     private final Map<String, CompletableFuture<Boolean>> underWay = new ConcurrentHashMap<>();
     private final KeptIdempotencyRecords idempotencyRecords;
@@ -55,6 +70,9 @@ public final class RepeatedWrites {
 
     /** How many requests that are being served have each hash of a key. */
     private final Map<String, Integer> uses = new ConcurrentHashMap<>();
+
+    /** The keys that were surely new as their only request began. A long upload may outlast its mark. */
+    private final Set<String> newAtStart = ConcurrentHashMap.newKeySet();
 
     public RepeatedWrites(BlockingReplica replica) {
         this.replica = replica;
@@ -81,6 +99,7 @@ public final class RepeatedWrites {
         }
         String keyHash = RequestIdentity.hashOfKey(key);
         uses.merge(keyHash, 1, Integer::sum);
+        newAtStart.remove(keyHash);
         try {
             return serving.run();
         } catch (Problem refusal) {
@@ -88,8 +107,51 @@ public final class RepeatedWrites {
         } catch (LimitExceededException exceeded) {
             throw withReach(Problem.over(exceeded.limit()), keyHash);
         } finally {
+            newAtStart.remove(keyHash);
             uses.computeIfPresent(keyHash, (_, count) -> count == 1 ? null : count - 1);
         }
+    }
+
+    /** For an upload that is being served, before its body is read. */
+    void checkMarkEarly(Request request) {
+        if (keyOf(request) instanceof String key && request.header(KeyMark.HEADER) instanceof String mark) {
+            String keyHash = RequestIdentity.hashOfKey(key);
+            newAtStart.add(keyHash);
+            if (hasBeenSeen(keyHash) || !hasAllKeysSince(KeyMark.parse(mark))) {
+                newAtStart.remove(keyHash);
+            }
+        }
+    }
+
+    public KeyMark mark() {
+        return new KeyMark(replica.diskId(), idempotencyRecords.newest());
+    }
+
+    /** @param mark from before the key was first sent */
+    public Fate fateOf(String key, KeyMark mark) {
+        String keyHash = RequestIdentity.hashOfKey(key);
+        if (uses.containsKey(keyHash)) {
+            return new Fate.UnderWay();
+        }
+        List<IdempotencyRecord> attempts = recordsUnder(keyHash);
+        try {
+            if (!attempts.isEmpty() && savedAmong(attempts) instanceof List<Tag> tags) {
+                return new Fate.Saved(tags);
+            }
+        } catch (Problem _) {
+            return new Fate.Unknown();
+        }
+        return hasAllKeysSince(mark) ? new Fate.Unsaved() : new Fate.Unknown();
+    }
+
+    private boolean hasAllKeysSince(KeyMark mark) {
+        return mark.diskId().equals(replica.diskId()) && idempotencyRecords.hasAllAfter(mark.newest());
+    }
+
+    private List<IdempotencyRecord> recordsUnder(String keyHash) {
+        List<IdempotencyRecord> found = new ArrayList<>(idempotencyRecords.under(keyHash));
+        found.addAll(replica.returnedIdempotencyRecords().startingWith(keyHash));
+        return found;
     }
 
     /** For a request that is being served: whether another may have had its key. */
@@ -114,8 +176,7 @@ public final class RepeatedWrites {
         try {
             // It comes first, since it closes when idempotency records that could not be read are back.
             Optional<RetryWindow.Open> window = replica.retryWindow();
-            List<IdempotencyRecord> underKey = new ArrayList<>(idempotencyRecords.under(keyHash));
-            underKey.addAll(replica.returnedIdempotencyRecords().startingWith(keyHash));
+            List<IdempotencyRecord> underKey = recordsUnder(keyHash);
             List<IdempotencyRecord> attempts = new ArrayList<>(earlier.matching(keyHash, edits, underKey));
             underKey.stream()
                     .filter(idempotencyRecord -> idempotencyRecord.key().equals(identity))
@@ -123,7 +184,11 @@ public final class RepeatedWrites {
             if (!attempts.isEmpty() && savedAmong(attempts) instanceof List<Tag> saved) {
                 return saved;
             }
-            window.ifPresent(open -> requireNewKey(call, open));
+            if (call.request().header(KeyMark.HEADER) instanceof String mark) {
+                requireNewSince(KeyMark.parse(mark), keyHash);
+            } else {
+                window.ifPresent(open -> requireNewKey(call, open));
+            }
             List<Tag> tags = saving.run(identity);
             if (!tags.isEmpty()) {
                 idempotencyRecords.add(IdempotencyRecord.of(identity, tags));
@@ -132,6 +197,13 @@ public final class RepeatedWrites {
         } finally {
             underWay.remove(identity);
             over.complete(true);
+        }
+    }
+
+    private void requireNewSince(KeyMark mark, String keyHash) {
+        if (!newAtStart.contains(keyHash) && !hasAllKeysSince(mark)) {
+            throw Problem.unavailable("Nothing was saved now, because this replica lacks some of the keys since that "
+                    + KeyMark.HEADER + ", and cannot tell whether the request was saved before.");
         }
     }
 

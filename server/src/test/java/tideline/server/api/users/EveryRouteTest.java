@@ -313,7 +313,7 @@ class EveryRouteTest {
             case "putIndex" -> List.of("{'fields':['note']}");
             case "putRules" -> List.of("{'history':true}");
             case "putRole" -> List.of("{'write':['*']}");
-            case "issueToken" -> List.of("{}");
+            case "issueToken", "checkDeliveries" -> List.of("{}");
             case "putUser" -> List.of("{'admin':true}");
 
             case "sync" ->

@@ -1,0 +1,63 @@
+// What a user has done, in a form that can be stored, shown before it is sent, and followed until a depot has it.
+
+import type { BatchLine, Body, FileReference, Tag } from "../types.js";
+import type { Basis, Change, Trouble } from "./types.js";
+
+export interface RecordKey {
+  collection: string;
+  id: string;
+}
+
+/** An edit's part in one record. Its `set`s and `unset`s take effect first, and name each field once. */
+export interface Write extends RecordKey {
+  /** A put or a delete has an `unset` for each field that it was seen to remove. */
+  op: "put" | "patch" | "delete";
+  /** A sync cannot say whether its counter includes an increment. So one that was sent has the `sum` that it should give. */
+  changes: (Change & { sum?: number })[];
+  /** What it replaces. */
+  basis: Basis;
+  /** The values that its user saw in the fields that it sets or removes. */
+  before: Body;
+  /** Those that it has been saved under, including before a release. */
+  tags: Tag[];
+}
+
+/** The only request that may save an edit, until it is known not to have, or the application releases the edit. */
+export interface Request {
+  replica: string;
+  key: string;
+  mark: string;
+  lines: BatchLine[];
+  /** It may be the refusal of a copy that the browser sent, so it counts only once the key is known to be unsaved. */
+  refusal?: Trouble;
+}
+
+export type Progress =
+  | { phase: "queued" }
+  | { phase: "sent"; request: Request; isUncertain?: boolean }
+  /** `copy` is the number of a copy that is known to show it. */
+  | { phase: "saved"; replica: string; tag: Tag; copy?: number; isOnDepot?: boolean; isUncertain?: boolean }
+  | { phase: "refused"; replica: string; refusal: Trouble }
+  /** It is kept for a while for its tags, since a form may still hold a version of the record that shows it. */
+  | { phase: "done" };
+
+export interface Edit {
+  sequence: number;
+  madeAtMillis: number;
+  writes: Write[];
+  /** If its one write sets a file whose bytes the tablet must send. */
+  file?: FileReference;
+  progress: Progress;
+}
+
+export const textOf = ({ collection, id }: RecordKey) => `${collection}/${id}`;
+export const isPlain = ({ op }: Change) => op === "set" || op === "unset";
+
+/** Whether the sender has work to do for it. */
+export const isUnderWay = ({ progress: { phase } }: Edit) => phase !== "refused" && phase !== "done";
+
+/** Whether the tablet's may be the only copy. */
+export const isUndelivered = ({ progress }: Edit) =>
+  progress.phase !== "done" && !(progress.phase === "saved" && progress.isOnDepot);
+
+export const sparedIn = ({ spared }: Basis, field: string) => spared.find(([name]) => name === field)?.[1] ?? [];

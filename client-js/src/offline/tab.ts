@@ -1,0 +1,121 @@
+// What the collections of one tab share.
+
+import { Locked, NoAnswer, Refused } from "../errors.js";
+import { FileField } from "../files.js";
+import { ticketUrls } from "../http.js";
+import type { FileReference, Tag } from "../types.js";
+import { type Intent, writeOf } from "./changes.js";
+import { same } from "./collation.js";
+import { type RecordKey, textOf } from "./edit.js";
+import type { Replica } from "./follower.js";
+import { enqueue } from "./queue.js";
+import { MAX_FILE_BYTES } from "./shelf.js";
+import type { LocalStore } from "./store.js";
+import { after, type Version, versionOf } from "./view.js";
+import { inTime, inTurn } from "./waiting.js";
+
+const RECHECK_MILLIS = 500;
+const DOWNLOAD_MILLIS = 15_000;
+
+interface Asked {
+  intents: Intent[];
+  file?: { reference: FileReference; bytes: ArrayBuffer };
+}
+
+export class Tab {
+  /** So that a read shows every edit that was asked for before it. */
+  readonly inTurn = inTurn();
+  /** By record, the version that the application was last given. */
+  readonly seen = new Map<string, Version>();
+
+  constructor(
+    readonly store: LocalStore,
+    private readonly replicas: Replica[],
+    private readonly closing: AbortSignal,
+  ) {}
+
+  /** Before anything is read or edited. */
+  ready(): Promise<void> {
+    return this.inTurn(() => this.#refresh());
+  }
+
+  requireUnlocked() {
+    if (this.store.header.lockedBy)
+      throw new Locked(`${this.store.header.lockedBy} has refused the token. The edits stay queued for a new one.`);
+  }
+
+  /** @param prepare runs in turn, and gives the edit's lines and its file */
+  edit(prepare: () => Asked | Promise<Asked>) {
+    return this.inTurn(async () => {
+      const { intents, file } = await prepare();
+      await this.#refresh();
+      const byRecord = new Map<string, Intent[]>();
+      for (const intent of intents)
+        if (!byRecord.get(textOf(intent))?.push(intent)) byRecord.set(textOf(intent), [intent]);
+      const bases = [...byRecord.values()].map((all) => ({ all, seen: this.#seenBy(all) }));
+      if (!bases.length) return;
+      const writes = bases.map(({ all, seen }) => writeOf(all, seen.record));
+      const edit = await enqueue(this.store, writes, file);
+      writes.forEach((write, i) => this.seen.set(textOf(write), after(bases[i]!.seen, { edit, write })));
+    });
+  }
+
+  /** What `read` gives, and again whenever that changes. It gives undefined for no news. */
+  async *watch<T>(read: () => T | undefined, signal?: AbortSignal): AsyncGenerator<T, void> {
+    let last: T | undefined;
+    await this.inTurn(() => this.store.refresh());
+    while (!signal?.aborted && !this.closing.aborted) {
+      const { rings } = this.store.changed;
+      const result = read();
+      if (result !== undefined && !same(result, last)) yield (last = result);
+      await this.store.changed.after(rings, RECHECK_MILLIS, signal);
+    }
+  }
+
+  /** From the tablet if it has those bytes, and otherwise from a replica, whose field may have changed since. */
+  async file(hash: string, path: RecordKey & { field: string }, tag?: Tag): Promise<BlobPart | undefined> {
+    const { store } = this;
+    // The file is worth having even if it cannot be kept.
+    const ignore = () => {};
+    const kept = await store.files.read(hash);
+    if (kept) {
+      await store.files.noteUse(hash).catch(ignore);
+      return kept;
+    }
+    const content = await this.#download(path, tag);
+    const blob = await content?.blob();
+    if (content && blob && blob.size <= Math.min(MAX_FILE_BYTES, store.files.budgetBytes)) {
+      const work = await store.files.storing(content.etag.replaceAll('"', ""), await blob.arrayBuffer());
+      await store.change(() => ({ work, takesRoom: true, isRelaxed: true })).catch(ignore);
+      await store.locked(() => store.files.trimTo()).catch(ignore);
+    }
+    return blob;
+  }
+
+  async #refresh() {
+    await this.store.refresh();
+    this.requireUnlocked();
+  }
+
+  #seenBy(intents: Intent[]): Version {
+    const key = intents[0]!;
+    const given = intents.find(({ seen }) => seen !== undefined)?.seen;
+    if (given === undefined) return this.seen.get(textOf(key)) ?? this.store.shown(key);
+    return given ? { exists: true, record: given } : versionOf(key.id);
+  }
+
+  async #download(path: RecordKey & { field: string }, tag?: Tag) {
+    const isFollowed = ({ url }: Replica) => Number(url === this.store.header.synced?.url);
+    let failure: unknown;
+    for (const { url, http } of this.replicas.toSorted((one, other) => isFollowed(other) - isFollowed(one))) {
+      try {
+        const file = new FileField(http, ticketUrls(http, url), path);
+        return await inTime(DOWNLOAD_MILLIS, this.closing, (signal) => file.get({ tag, signal }));
+      } catch (error) {
+        if (!(error instanceof NoAnswer || error instanceof Refused)) throw error;
+        failure ??= error;
+      }
+    }
+    throw failure;
+  }
+}
