@@ -42,6 +42,9 @@ public final class CausalContext {
     /** Held clocks not yet filed under their writer: those it began with, new ones, and those of unknown writers. */
     private ClockMap unfiledMap = ClockMap.EMPTY;
 
+    /** The first of those, once some writer's have been asked for. */
+    private @Nullable ClocksByWriter unfiledByWriter;
+
     private final List<Long> unfiled = new ArrayList<>();
 
     private final List<Long> unknown = new ArrayList<>();
@@ -72,6 +75,9 @@ public final class CausalContext {
         copy.unfiledMap = unfiledMap;
         copy.unfiled.addAll(unfiled);
         copy.unfiled.addAll(unknown);
+        if (unfiledByWriter != null) {
+            unfiledByWriter.forEachLeft(copy.unfiled::add);
+        }
         unfollowed.values().forEach(held -> held.forEach(filed -> copy.unfiled.add(filed.clock())));
         return copy;
     }
@@ -231,14 +237,13 @@ public final class CausalContext {
         Map<String, List<Tag>> unheld = new HashMap<>();
         for (int i = 0; i < map.size(); i++) {
             if (ticks.get(map.clock(i)) == 0 && lineage.writerOf(map.clock(i)) instanceof String writer) {
-                fileByWriter();
                 unheld.computeIfAbsent(writer, _ -> new ArrayList<>()).add(new Tag(map.clock(i), map.tick(i)));
             }
         }
         List<Tag> skipped = new ArrayList<>();
         List<Tag> reached = new ArrayList<>();
         unheld.forEach((writer, heads) -> {
-            PriorityQueue<Filed> held = unfollowed.get(writer);
+            PriorityQueue<Filed> held = unfollowedOf(writer);
             if (held == null) {
                 writesSkipped.accept(lineage.countWrites(heads));
                 skipped.addAll(heads);
@@ -316,8 +321,8 @@ public final class CausalContext {
         if (lineage.lastTickPassedOn(clock) < tick) {
             return false;
         }
-        fileByWriter();
-        if (unfollowed.get(lineage.writerOf(clock)) instanceof PriorityQueue<Filed> held) {
+        if (lineage.writerOf(clock) instanceof String writer
+                && unfollowedOf(writer) instanceof PriorityQueue<Filed> held) {
             followDownTo(clock, held);
         }
         return true;
@@ -346,11 +351,26 @@ public final class CausalContext {
         return new Filed(clock, lineage.depthOf(clock));
     }
 
-    private void fileByWriter() {
-        for (int i = 0; i < unfiledMap.size(); i++) {
-            unfiled.add(unfiledMap.clock(i));
+    /** Null if no clock of that writer is held. */
+    private @Nullable PriorityQueue<Filed> unfollowedOf(String writer) {
+        if (!unfiledMap.isEmpty()) {
+            unfiledByWriter = new ClocksByWriter(lineage, unfiledMap, unfiled::add);
+            unfiledMap = ClockMap.EMPTY;
         }
-        unfiledMap = ClockMap.EMPTY;
+        fileAdded();
+        if (unfiledByWriter != null) {
+            unfiledByWriter.take(writer, clock -> file(clock, writer));
+        }
+        return unfollowed.get(writer);
+    }
+
+    private void file(long clock, String writer) {
+        unfollowed
+                .computeIfAbsent(writer, _ -> new PriorityQueue<>(2, DEEPEST_FIRST))
+                .add(filed(clock));
+    }
+
+    private void fileAdded() {
         if (!unknown.isEmpty() && lineage.size() != lineageSizeWhenFiled) {
             unfiled.addAll(unknown);
             unknown.clear();
@@ -361,9 +381,7 @@ public final class CausalContext {
         lineageSizeWhenFiled = unknown.isEmpty() ? lineage.size() : lineageSizeWhenFiled;
         for (Long clock : unfiled) {
             if (lineage.writerOf(clock) instanceof String writer) {
-                unfollowed
-                        .computeIfAbsent(writer, _ -> new PriorityQueue<>(2, DEEPEST_FIRST))
-                        .add(filed(clock));
+                file(clock, writer);
             } else {
                 unknown.add(clock);
             }

@@ -225,7 +225,7 @@ public final class Lineage {
     /** The places of one writer's clocks among these. Asking for each would fight other threads for the lock as often. */
     synchronized BitSet writtenBy(String writer, long[] clocks) {
         var places = new BitSet();
-        int number = writerNumbers.getOrDefault(writer, -1);
+        int number = numberOf(writer);
         for (int i = 0; number >= 0 && i < clocks.length; i++) {
             int ordinal = index.ordinalOf(clocks[i]);
             if (ordinal >= 0 && writerNumberAt(ordinal) == number) {
@@ -233,6 +233,20 @@ public final class Lineage {
             }
         }
         return places;
+    }
+
+    /** For each head, a small number that stands for its writer, or a negative one if its clock is unknown. */
+    synchronized int[] writerNumbersOf(ClockMap map) {
+        int[] numbers = new int[map.size()];
+        for (int i = 0; i < numbers.length; i++) {
+            int ordinal = index.ordinalOf(map.clock(i));
+            numbers[i] = ordinal < 0 ? -1 : writerNumberAt(ordinal);
+        }
+        return numbers;
+    }
+
+    synchronized int numberOf(String writer) {
+        return writerNumbers.getOrDefault(writer, -1);
     }
 
     public synchronized int size() {
