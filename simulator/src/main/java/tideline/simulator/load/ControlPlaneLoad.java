@@ -3,6 +3,7 @@ package tideline.simulator.load;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
@@ -33,6 +34,7 @@ final class ControlPlaneLoad {
      * @param depotsCurrent the share of the bystanding depots' time in which they were current
      * @param lagSeconds the most by which a bystander lacked another bystander's writes
      * @param staleSeconds the same for any depot's writes, but only while the bystander said {@code current}
+     * @param stragglersChanged how often some depot's list of stragglers did
      * @param crowded those of the depot with the crowd
      * @param messages how many of each kind a bystanding depot sent each second
      * @param waits how many bystanding depots were left waiting, by their first reason
@@ -44,6 +46,7 @@ final class ControlPlaneLoad {
             double lagSeconds,
             double staleSeconds,
             long linksLost,
+            long stragglersChanged,
             Rates depot,
             Rates crowded,
             Rates train,
@@ -55,12 +58,14 @@ final class ControlPlaneLoad {
     private final LoadedFleet fleet;
     private final List<MeteredReplica> depots;
     private final List<MeteredReplica> trains;
+    private final SplittableRandom chance;
     private long startMillis;
 
     ControlPlaneLoad(LoadSettings settings) {
         this.settings = settings;
         settings.check();
         faults = settings.faults();
+        chance = new SplittableRandom(settings.seed);
         fleet = new LoadedFleet(settings);
         depots = IntStream.range(0, settings.depots)
                 .filter(this::isBystander)
@@ -72,8 +77,14 @@ final class ControlPlaneLoad {
                 .toList();
     }
 
-    void run(Consumer<Period> results) {
+    /** Starts all replicas together, and returns what it has cost a depot in all until they were current. */
+    Rates form() {
         fleet.form();
+        return ratesOf(depots, 1);
+    }
+
+    /** Once the fleet has formed. */
+    void run(Consumer<Period> results) {
         startMillis = fleet.nowMillis();
         long endMillis = startMillis + 1_000L * settings.writesEndSecond;
         fleet.writers.forEach(each -> each.start(settings.uploadMillis, endMillis));
@@ -115,9 +126,12 @@ final class ControlPlaneLoad {
                 lagMillis / 1e3,
                 staleMillis / 1e3,
                 costsOf(fleet.depots).mapToLong(costs -> costs.linksLost).sum(),
-                ratesOf(depots),
-                ratesOf(List.of(fleet.depots.get(LoadSettings.CROWDED_DEPOT))),
-                ratesOf(trains),
+                costsOf(fleet.depots)
+                        .mapToLong(costs -> costs.stragglersChanged)
+                        .sum(),
+                ratesOf(depots, settings.periodSeconds),
+                ratesOf(List.of(fleet.depots.get(LoadSettings.CROWDED_DEPOT)), settings.periodSeconds),
+                ratesOf(trains, settings.periodSeconds),
                 messagesByKind(),
                 waits());
     }
@@ -127,26 +141,26 @@ final class ControlPlaneLoad {
             MeteredLoop loop = fleet.depots.get(i).loop;
             loop.reset(settings.slowness);
             for (LoadFault fault : faults) {
-                fault.apply(i, loop, fleet.nowMillis() - startMillis, SAMPLE_MILLIS);
+                fault.apply(i, loop, fleet.nowMillis() - startMillis, SAMPLE_MILLIS, chance);
             }
         }
     }
 
-    private Rates ratesOf(List<MeteredReplica> some) {
+    private Rates ratesOf(List<MeteredReplica> some, int seconds) {
         return new Rates(
-                rate(some, costs -> (double) costs.steps),
-                rate(some, costs -> (double) costs.clockReadings),
-                rate(some, costs -> costs.loopNanos / 1e6),
-                rate(some, costs -> costs.commitNanos / 1e6),
-                rate(some, costs -> costs.busyMicros / 1e6),
-                rate(some, costs -> (double) costs.savedBytes),
-                rate(some, costs -> (double) costs.control().messages()),
-                rate(some, costs -> (double) costs.control().bytes()));
+                rate(some, seconds, costs -> (double) costs.steps),
+                rate(some, seconds, costs -> (double) costs.clockReadings),
+                rate(some, seconds, costs -> costs.loopNanos / 1e6),
+                rate(some, seconds, costs -> costs.commitNanos / 1e6),
+                rate(some, seconds, costs -> costs.busyMicros / 1e6),
+                rate(some, seconds, costs -> (double) costs.savedBytes),
+                rate(some, seconds, costs -> (double) costs.control().messages()),
+                rate(some, seconds, costs -> (double) costs.control().bytes()));
     }
 
-    private double rate(List<MeteredReplica> some, ToDoubleFunction<ReplicaCosts> figure) {
+    private static double rate(List<MeteredReplica> some, int seconds, ToDoubleFunction<ReplicaCosts> figure) {
         double[] sorted = costsOf(some).mapToDouble(figure).sorted().toArray();
-        return sorted.length == 0 ? 0 : sorted[sorted.length / 2] / settings.periodSeconds;
+        return sorted.length == 0 ? 0 : sorted[sorted.length / 2] / seconds;
     }
 
     private Map<String, Double> messagesByKind() {
@@ -154,7 +168,7 @@ final class ControlPlaneLoad {
         costsOf(depots)
                 .forEach(costs ->
                         costs.sent.forEach((kind, sent) -> kinds.merge(kind, (double) sent.messages(), Double::sum)));
-        kinds.replaceAll((_, count) -> Math.rint(10 * count / depots.size() / settings.periodSeconds) / 10);
+        kinds.replaceAll((_, count) -> Math.rint(100 * count / depots.size() / settings.periodSeconds) / 100);
         return kinds;
     }
 

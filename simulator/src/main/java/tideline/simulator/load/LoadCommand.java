@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import tideline.simulator.load.ControlPlaneLoad.Period;
+import tideline.simulator.load.ControlPlaneLoad.Rates;
 
 /** {@code bin/tideline simulate load}. */
 @Command(
@@ -37,6 +38,7 @@ public final class LoadCommand implements Runnable {
             new Column("lag-s", 1, Period::lagSeconds),
             new Column("stale-s", 1, Period::staleSeconds),
             new Column("links-lost", 0, period -> (double) period.linksLost()),
+            new Column("stragglers", 0, period -> (double) period.stragglersChanged()),
             new Column("steps", 0, period -> period.depot().steps()),
             new Column("clock-reads", 0, period -> period.depot().clockReadings()),
             new Column("loop-ms", 1, period -> period.depot().loopMillis()),
@@ -71,6 +73,13 @@ public final class LoadCommand implements Runnable {
         } catch (IllegalArgumentException refused) {
             throw new ParameterException(spec.commandLine(), refused.getMessage());
         }
+        Rates forming = load.form();
+        System.out.printf(
+                Locale.ROOT,
+                "Linking cost a depot %.0f ms on its loop, %.0f messages and %.0f KB.%n",
+                forming.loopMillis(),
+                forming.messages(),
+                forming.bytes() / 1e3);
         System.out.println(COLUMNS.stream().map(Column::title).collect(Collectors.joining(" ")));
         load.run(period -> {
             System.out.println(COLUMNS.stream().map(column -> column.of(period)).collect(Collectors.joining(" ")));

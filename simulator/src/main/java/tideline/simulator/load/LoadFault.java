@@ -1,6 +1,7 @@
 package tideline.simulator.load;
 
 import java.util.Locale;
+import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,6 +20,10 @@ record LoadFault(Kind kind, String depots, long fromMillis, long toMillis, long 
         DISK,
         /** Each batch takes the store so many milliseconds more. */
         APPLY,
+        /** Each read of the log for a peer, and each check of a peer's blocks, takes so many milliseconds more. */
+        READ,
+        /** The loop stops for so many milliseconds at random moments, as it does for a collector or a busy host. */
+        HICCUP,
         /** The loop stands still. */
         PAUSE,
         /** The loop runs for so many seconds between pauses that end its links. */
@@ -26,8 +31,9 @@ record LoadFault(Kind kind, String depots, long fromMillis, long toMillis, long 
     }
 
     private static final Pattern TEXT = Pattern.compile(
-            "(slow|step|disk|apply|pause|flap):(all|\\d{1,4}|/[1-9]\\d{0,3}):(\\d{1,6}):(\\d{1,6})(?::(\\d{1,6}))?");
+            "(slow|step|disk|apply|read|hiccup|pause|flap):(all|\\d{1,4}|/[1-9]\\d{0,3}):(\\d{1,6}):(\\d{1,6})(?::(\\d{1,6}))?");
     private static final long FLAP_PAUSE_MILLIS = 11_000;
+    private static final long BETWEEN_HICCUPS_MILLIS = 15_000;
 
     /** The first depot with children but the root. */
     private static final int FIRST_OF_A_SHARE = 2;
@@ -53,7 +59,7 @@ record LoadFault(Kind kind, String depots, long fromMillis, long toMillis, long 
     }
 
     /** Holds for the next {@code forMillis}, if it strikes that depot at this time. */
-    void apply(int depot, MeteredLoop loop, long atMillis, long forMillis) {
+    void apply(int depot, MeteredLoop loop, long atMillis, long forMillis, RandomGenerator chance) {
         if (!(depots.equals("all") || singlesOut(depot)) || atMillis < fromMillis || atMillis >= toMillis) {
             return;
         }
@@ -62,6 +68,12 @@ record LoadFault(Kind kind, String depots, long fromMillis, long toMillis, long 
             case STEP -> loop.stepMicros = amount * 1_000;
             case DISK -> loop.extraSyncMicros = amount * 1_000;
             case APPLY -> loop.extraApplyMicros = amount * 1_000;
+            case READ -> loop.extraReadMicros = amount * 1_000;
+            case HICCUP -> {
+                if (chance.nextLong(BETWEEN_HICCUPS_MILLIS) < forMillis) {
+                    loop.pause(amount);
+                }
+            }
             case PAUSE -> loop.pause(forMillis);
             case FLAP -> {
                 if ((atMillis - fromMillis) % (FLAP_PAUSE_MILLIS + amount * 1_000) < FLAP_PAUSE_MILLIS) {

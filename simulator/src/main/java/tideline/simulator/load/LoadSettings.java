@@ -88,7 +88,8 @@ final class LoadSettings {
             description = {
                 "Commas join several. DEPOTS is all, a number, or /N for one in N. FROM and TO are seconds.",
                 "slow: the loop is AMOUNT times slower.",
-                "step, disk, apply: each step, commit or batch for the store takes AMOUNT ms more.",
+                "step, disk, apply, read: each step, commit, batch for the store or read for a peer takes AMOUNT ms more.",
+                "hiccup: the loop stops for AMOUNT ms about every 15 s.",
                 "pause: the loop stands still.",
                 "flap: it runs for AMOUNT seconds between pauses of 11 s."
             })

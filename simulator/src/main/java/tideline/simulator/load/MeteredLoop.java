@@ -42,6 +42,7 @@ final class MeteredLoop implements Loop {
     long stepMicros;
     long extraSyncMicros;
     long extraApplyMicros;
+    long extraReadMicros;
 
     ReplicaCosts costs = new ReplicaCosts();
 
@@ -51,6 +52,7 @@ final class MeteredLoop implements Loop {
         stepMicros = 0;
         extraSyncMicros = 0;
         extraApplyMicros = 0;
+        extraReadMicros = 0;
     }
 
     @Override
@@ -81,6 +83,7 @@ final class MeteredLoop implements Loop {
         int at = lane.ordinal();
         long waitMicros = lane == Lane.COMMIT ? SYNC_MICROS + extraSyncMicros : 100;
         waitMicros += lane == Lane.APPLY ? extraApplyMicros : 0;
+        waitMicros += lane == Lane.LIVE || lane == Lane.BULK ? extraReadMicros : 0;
         long startMicros = (lane.isSerial() ? Math.max(nowMicros, laneFreeMicros[at]) : nowMicros) + waitMicros;
         laneFreeMicros[at] = startMicros;
         beside(startMicros, () -> {

@@ -31,7 +31,6 @@ import tideline.sync.host.Storage;
 import tideline.sync.metadata.ReplicaMetadata;
 import tideline.sync.metadata.SavedForks;
 import tideline.sync.metadata.SavedState;
-import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
 import tideline.sync.model.SyncTuning;
@@ -85,7 +84,7 @@ final class MeteredReplica implements Processors, Signatures {
                 Revocations.NONE,
                 () -> this,
                 new SplittableRandom(seed),
-                event -> loop.costs.linksLost += event instanceof ReplicaEvent.LinkDown ? 1 : 0);
+                event -> loop.costs.count(event));
         replica = Replica.open(
                 settings, host, new Storage(disk, lineage, log, outbox, store, List.of(), new MemoryDisk()));
         certificate = certificateOf(name);

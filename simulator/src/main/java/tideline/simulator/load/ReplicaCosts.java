@@ -2,6 +2,7 @@ package tideline.simulator.load;
 
 import java.util.Map;
 import java.util.TreeMap;
+import tideline.sync.model.ReplicaEvent;
 
 /** What one replica has done in a period. All but the times are the same on every machine. */
 final class ReplicaCosts {
@@ -27,6 +28,12 @@ final class ReplicaCosts {
     long busyMicros;
     long savedBytes;
     long linksLost;
+    long stragglersChanged;
+
+    void count(ReplicaEvent event) {
+        linksLost += event instanceof ReplicaEvent.LinkDown ? 1 : 0;
+        stragglersChanged += event instanceof ReplicaEvent.StragglersChanged ? 1 : 0;
+    }
 
     void countSent(byte[] frame) {
         if (frame[0] != WRITES) {

@@ -13,6 +13,8 @@ import tideline.simulator.load.ControlPlaneLoad.Rates;
 
 /** These runs charge no processor time and read none, so they unfold alike on every machine. */
 class ControlPlaneLoadTest {
+    private static final String REQUEST = "R";
+
     @ParameterizedTest
     @ValueSource(strings = {"step:2:2:99:40", "step:0:2:99:40", "disk:0:2:99:2000"})
     void theTreeIsRoutedAroundASlowDepot(String fault) {
@@ -60,9 +62,41 @@ class ControlPlaneLoadTest {
         assertEquals(1, periods.getLast().trainsCurrent(), periods::toString);
     }
 
+    @Test
+    void shortPausesMakeNoStragglersAndMoveNoStreams() {
+        Period period = run("--depots=12 --writers=48 --trains=0 --seconds=12 --every=12 --faults=hiccup:all:0:99:700")
+                .getLast();
+
+        assertEquals(0, period.stragglersChanged());
+        assertEquals(0, period.messages().getOrDefault(REQUEST, 0.0), period::toString);
+    }
+
+    /** Its heartbeats are punctual, so its far peers cannot tell that the fault is its own. */
+    @Test
+    void fewDepotsGraftOneThatIsLateWithItsWrites() {
+        Period period =
+                run("--depots=24 --writers=24 --own-writes=0 --trains=0 --seconds=8 --every=8 --faults=read:20:0:99:6000")
+                        .getLast();
+
+        double requests = period.messages().getOrDefault(REQUEST, 0.0) * 23 * 8;
+        assertTrue(requests > 0 && requests < 10, period::toString);
+    }
+
+    /** Every link used to carry most of the roster, each way. */
+    @Test
+    void depotsThatStartTogetherSendFewCopiesOfTheRoster() {
+        var load = new ControlPlaneLoad(LoadSettings.parse("--depots=40 --writers=400 --trains=0"));
+
+        Rates founding = load.form();
+
+        assertTrue(founding.bytes() < 450_000, founding::toString);
+    }
+
     private static List<Period> run(String arguments) {
         List<Period> periods = new ArrayList<>();
-        new ControlPlaneLoad(LoadSettings.parse(arguments)).run(periods::add);
+        var load = new ControlPlaneLoad(LoadSettings.parse(arguments));
+        load.form();
+        load.run(periods::add);
         return periods;
     }
 }

@@ -39,6 +39,9 @@ public final class PeerAnnouncements {
     /** A link that is still delivering this long after its last heartbeat left has the next one stuck in a queue. */
     private static final long QUEUED_MILLIS = 2_500;
 
+    /** Time for two ticks, at which a depot can be found slow before its announcements fall due. */
+    private static final long WARNING_MILLIS = 1_000;
+
     private final Environment env;
     private final Role role;
     private final TrackedMap logged;
@@ -318,6 +321,22 @@ public final class PeerAnnouncements {
             }
             return owedByStraggler.isEmpty() ? CatchUpDeadlines.NEVER : Pending.ALREADY;
         }
+        return earliestDueMillis(heardMillis);
+    }
+
+    /**
+     * Whether counting a depot's word is about to take this replica out of {@code current}, or has done. One that has been silent
+     * for the whole grace will come back with a backlog.
+     */
+    public boolean isHoldingUp(long heardMillis) {
+        boolean saysBehind = status() instanceof PeerStatus status
+                && (status.state() != ReplicaState.CURRENT || !status.lags().isEmpty());
+        return earliestDueMillis(heardMillis) <= env.nowMillis() + WARNING_MILLIS
+                || heardMillis <= env.nowMillis() - GRACE_MILLIS
+                || (saysBehind && !regard.isInFullMesh());
+    }
+
+    private long earliestDueMillis(long heardMillis) {
         return Math.min(Math.min(deadlines.dueMillis(), shareDeadlines.dueMillis()), queuedDueMillis(heardMillis));
     }
 

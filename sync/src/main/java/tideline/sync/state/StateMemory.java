@@ -24,6 +24,7 @@ import tideline.sync.roster.OwnEntry;
 import tideline.sync.roster.PeerDepots;
 import tideline.sync.roster.RollCalls;
 import tideline.sync.roster.Roster;
+import tideline.sync.roster.RosterComparisons;
 import tideline.sync.state.PeerAnnouncements.Regard;
 import tideline.sync.state.Surroundings.LinkedPeer;
 import tideline.sync.wire.AwaitedBoot;
@@ -44,6 +45,7 @@ public final class StateMemory {
     private final long firstClock;
     private final boolean wasRestoredAtStart;
     private final Roster roster;
+    private final RosterComparisons comparisons;
     private final OwnEntry own;
     private final RollCalls rollCalls;
     private final PeerDepots depots;
@@ -85,6 +87,7 @@ public final class StateMemory {
         bootId = env.host().random().nextLong();
         ownHeadsAtStart = env.newest().writtenBy(env.name(), env.lineage());
         roster = new Roster(saved.roster());
+        comparisons = new RosterComparisons(env, roster);
         own = new OwnEntry(
                 env,
                 roster,
@@ -134,6 +137,10 @@ public final class StateMemory {
 
     public Roster roster() {
         return roster;
+    }
+
+    public RosterComparisons comparisons() {
+        return comparisons;
     }
 
     public OwnEntry own() {

@@ -13,7 +13,7 @@ import tideline.sync.state.Surroundings.LinkedPeer;
 /**
  * The slow depots that this one has stopped waiting for, as if they were cut off. What a straggler announces makes no new
  * target and sets no deadline until it has recovered, and its writes count once another depot announces them. Targets that
- * exist already stay.
+ * exist already stay. A slow depot whose writes still come in time is no straggler.
  *
  * <p>Only a depot that hears a majority of the depots on time has stragglers. Otherwise the fault may be its own.
  */
@@ -62,7 +62,8 @@ public final class Stragglers {
                     && depot.heard().hasYieldedTarget()) {
                 long sinceMillis = slowSinceMillis.computeIfAbsent(depot.bootId(), _ -> env.nowMillis());
                 // After a stall of the whole fleet some depots recover last, and their backlogs must still be awaited.
-                if (isCurrent || env.nowMillis() - sinceMillis >= LASTINGLY_SLOW_MILLIS) {
+                if ((isCurrent || env.nowMillis() - sinceMillis >= LASTINGLY_SLOW_MILLIS)
+                        && depot.heard().isHoldingUp(depot.heardMillis())) {
                     byBootId.put(depot.bootId(), depot.name());
                 }
             }

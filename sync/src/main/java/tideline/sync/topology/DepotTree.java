@@ -40,6 +40,11 @@ public final class DepotTree implements StreamTree {
     /** How long the root of a tree has to join a slow depot's tree to its own, before the other depots try. */
     private static final long ROOTS_TURN_MILLIS = 10_000;
 
+    /** So many of a depot's peers in its own tree may graft it at once, and one more after each further wait. */
+    private static final int FIRST_GRAFTERS = 3;
+
+    private static final long NEXT_GRAFTER_MILLIS = 3_000;
+
     private static final long REVIEW_MILLIS = 2_000;
     private static final long IDLE_MILLIS = 30_000;
 
@@ -48,6 +53,8 @@ public final class DepotTree implements StreamTree {
     private final BooleanSupplier relaysWrites;
     private final PeerDepots peerDepots;
     private final SlowDepots slow;
+
+    private final long bootId;
 
     /** Names a tree whose root is here. It comes from the boot, since two machines of one name would root two trees. */
     private final int ownId;
@@ -59,6 +66,7 @@ public final class DepotTree implements StreamTree {
 
     public DepotTree(
             Environment env, CatchUpPermit permit, BooleanSupplier relaysWrites, PeerDepots peerDepots, long bootId) {
+        this.bootId = bootId;
         ownId = Long.hashCode(bootId);
         this.peerDepots = peerDepots;
         this.slow = new SlowDepots(env);
@@ -185,7 +193,8 @@ public final class DepotTree implements StreamTree {
             }
             boolean needsSnapshot = session.heard().announcement().needsSnapshot();
             if (session.heard().stallDetector() instanceof StallDetector stallDetector
-                    && stallDetector.isHopeless(env)) {
+                    && stallDetector.isHopeless(env)
+                    && hasTurnToGraft(session, stallDetector)) {
                 candidates.add(new Candidate(session, needsSnapshot, stallDetector.sinceMillis()));
             } else if (awaitsBacklogInAnotherTree(session)) {
                 candidates.add(new Candidate(session, needsSnapshot, env.nowMillis()));
@@ -215,6 +224,21 @@ public final class DepotTree implements StreamTree {
                 || (session.heard().stallDetector() instanceof StallDetector stall
                         && env.nowMillis() - stall.sinceMillis() >= ROOTS_TURN_MILLIS);
         return !(isOurTurn && isInAnotherTree(session));
+    }
+
+    /**
+     * A depot that is late with its writes is late for all its peers, and one graft brings them to the whole tree. If the fault
+     * is its own, sixty streams would only make it later. Each depot's peers take their turns in another order.
+     */
+    private boolean hasTurnToGraft(Session session, StallDetector stall) {
+        if (!session.state().isFar()) {
+            return true;
+        }
+        long theirs = session.bootId();
+        long ahead = session.state().heardBootIds().stream()
+                .filter(other -> (other ^ theirs) < (bootId ^ theirs))
+                .count();
+        return ahead < FIRST_GRAFTERS + (env.nowMillis() - stall.sinceMillis()) / NEXT_GRAFTER_MILLIS;
     }
 
     private boolean isInAnotherTree(Session session) {

@@ -29,6 +29,9 @@ final class Dialler {
     /** A floating address may lead to this replica or to any other depot at first, and to the right one later. */
     private static final long RECHECK_MILLIS = 30_000;
 
+    /** Each recheck costs both ends a TLS handshake, so a depot with many peers makes one in this time, on average. */
+    private static final long RECHECK_MILLIS_A_ROUTE = 3_000;
+
     /** How long an attempt that is being answered, if slowly, holds off the next. */
     private static final long PATIENCE_MILLIS = 4_000;
 
@@ -252,7 +255,8 @@ final class Dialler {
         if (!keepsAll) {
             return links.anyChosen(link -> link.role() == Role.DEPOT && isListed(link));
         }
-        if (mayLeadElsewhere(route) && env.nowMillis() - route.answeredMillis >= RECHECK_MILLIS) {
+        long recheckMillis = Math.max(RECHECK_MILLIS, routes.size() * RECHECK_MILLIS_A_ROUTE);
+        if (mayLeadElsewhere(route) && env.nowMillis() - route.answeredMillis >= recheckMillis) {
             return false;
         }
         // A namesake will not do, and nor will a link to the peer's earlier boot that is still timing out.

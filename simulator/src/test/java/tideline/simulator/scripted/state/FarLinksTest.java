@@ -113,6 +113,22 @@ class FarLinksTest extends LargeFleetScript {
     }
 
     @RepeatedTest(SEEDS)
+    void aFarLinkPassesOnNoTargetToAPeerThatIsBehindAnyway() {
+        fleet.network().separate(depot(5), depot(7));
+        keepWriting(depot(5), depot(6));
+        depot(7).slowDown(Lane.APPLY, 30_000, 30_001);
+        fleet.runFor(ofSeconds(12));
+        List<Message> heard = listen(depot(4), depot(7));
+
+        depot(4).slowDown(Lane.APPLY, 30_000, 30_001);
+        fleet.runFor(ofSeconds(10));
+
+        assertTrue(
+                savedTargets(depot(4)).stream().anyMatch(each -> each.holder().equals("depot-5")));
+        assertEquals(List.of(), among(heard, Unmet.class));
+    }
+
+    @RepeatedTest(SEEDS)
     void theLinksOfADepotOfThePreviousReleaseStayNear() {
         depot(7).restartSpeaking(ProtocolVersions.OLDEST);
         fleet.converge();

@@ -113,9 +113,10 @@ class StragglersTest extends LargeFleetScript {
         Machine slow = depot(6);
         Machine watcher = depot(1);
         slowDown(slow);
-        fleet.runUntil(() -> !watcher.status().stragglers().isEmpty());
+        fleet.runFor(ofSeconds(5));
         fleet.clients().write(slow, 1_000);
         stay(CURRENT, ofSeconds(10), watcher);
+        assertEquals(List.of("depot-6"), watcher.status().stragglers());
 
         List.of(depot(4), depot(5), depot(7)).forEach(Machine::kill);
         fleet.runFor(ofSeconds(4));
@@ -134,6 +135,17 @@ class StragglersTest extends LargeFleetScript {
             }
             fleet.runFor(ofSeconds(2));
         }
+
+        assertFalse(wasReported(ReplicaEvent.StragglersChanged.class));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aSlowDepotWhoseWritesComeInTimeIsNoStraggler() {
+        Machine slow = depot(6);
+        depotsBut(slow).forEach(other -> fleet.network().setRoute(slow, other, new NetworkRoute(400, 1, 1 << 20)));
+        keepWriting(slow);
+
+        stay(CURRENT, ofSeconds(15), depot(1), depot(7));
 
         assertFalse(wasReported(ReplicaEvent.StragglersChanged.class));
     }
