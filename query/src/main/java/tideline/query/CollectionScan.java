@@ -4,18 +4,22 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.query.scan.ParallelScan;
+import tideline.query.scan.ScanHelpers;
 import tideline.record.Key;
-import tideline.record.Merged;
 import tideline.record.range.RangeSet;
-import tideline.store.api.RecordCursor;
 import tideline.store.api.View;
 import tideline.store.row.RowKeys;
 
 /** Finds a query's matches by reading its collection in order of id, or as much of it as conditions on the id leave. */
-public record CollectionScan(Query query, View view) implements CandidateSource {
+public record CollectionScan(Query query, View view, ViewSource views) implements CandidateSource {
+    /** A backward scan reads ever longer stretches from the end, each forwards. Beyond this many records it reads all the rest. */
+    private static final int LONGEST_STRETCH = 50_000;
+
+    private static final int STRETCH_GROWTH = 4;
+
     /** Whether the selector names its records one by one, which no index can beat. */
     public static boolean isListOfIds(Query query) {
         return listedIds(query).isPresent();
@@ -44,52 +48,84 @@ public record CollectionScan(Query query, View view) implements CandidateSource 
 
     @Override
     public void visitAll(Visitor visitor) {
-        visit(null, () -> true, visitor);
+        visit(new MatchSink(visitor, null), null);
     }
 
     @Override
     public void visitBest(TopKeys top, Visitor visitor) {
+        String afterId = top.after() instanceof SortKey after ? after.idText() : null;
         if (query.sort().fields().isEmpty()) {
-            visit(top.after() instanceof SortKey after ? after.idText() : null, () -> top.cutoff() == null, visitor);
+            visit(new MatchSink(visitor, top), afterId);
+        } else if (query.sort().fields().getFirst().path().isId() && !isListOfIds(query)) {
+            visitBackwards(top, visitor, afterId);
         } else {
             visitAll(visitor);
         }
     }
 
-    private void visit(@Nullable String afterId, BooleanSupplier wantsMore, Visitor visitor) {
+    private void visit(MatchSink sink, @Nullable String afterId) {
         Optional<List<String>> listed = listedIds(query);
         if (listed.isPresent()) {
-            listed.get().stream().takeWhile(_ -> wantsMore.getAsBoolean()).forEach(id -> read(id, visitor));
-            return;
-        }
-        byte[] last = bounds(query, false).min(Collation::compare).orElse(null);
-        String first = Stream.concat(
-                        bounds(query, true),
-                        Stream.ofNullable(afterId).map(id -> JsonValue.of(id).key()))
-                .max(Collation::compare)
-                .map(Collation::textOf)
-                .orElse("");
-        if (!first.isEmpty()) {
-            read(first, visitor);
-        }
-        try (RecordCursor records = view.scan(query.collection(), "", first)) {
-            while (wantsMore.getAsBoolean()
-                    && records.next()
-                    && (last == null
-                            || Collation.compare(
-                                            JsonValue.of(records.key().id()).key(), last)
-                                    <= 0)) {
-                if (records.record() instanceof Merged record) {
-                    visitor.check(record);
-                }
-            }
+            listed.get().stream().takeWhile(_ -> sink.wantsMore()).forEach(id -> read(id, sink));
+        } else if (lastId(null) instanceof String last) {
+            String first = firstId(afterId);
+            read(first, sink);
+            scan(first, last, sink);
         }
     }
 
-    private void read(String id, Visitor visitor) {
-        if (view.get(new Key(query.collection(), id)) instanceof Merged record) {
-            visitor.check(record);
+    private void visitBackwards(TopKeys top, Visitor visitor, @Nullable String beforeId) {
+        var sink = new MatchSink(visitor, null);
+        Key first = keyOf(firstId(null));
+        String last = lastId(beforeId);
+        for (int records = query.limit() + 2; last != null && top.cutoff() == null; records *= STRETCH_GROWTH) {
+            String start = records > LONGEST_STRETCH ? "" : view.layout().idBefore(keyOf(last), records);
+            if (Key.ORDER.compare(keyOf(start), first) <= 0) {
+                read(first.id(), sink);
+                scan(first.id(), last, sink);
+                return;
+            }
+            scan(start, last, sink);
+            last = start;
         }
+    }
+
+    private void scan(String afterId, String lastId, MatchSink sink) {
+        // A helper cannot give up within a record.
+        ScanHelpers helpers = query.mayBeSlow() ? null : views.helpers();
+        new ParallelScan(view, helpers, query.collection(), keyOf(afterId), keyOf(lastId), sink).run();
+    }
+
+    private void read(String id, MatchSink sink) {
+        if (!id.isEmpty()) {
+            sink.accept(keyOf(id), view.find(keyOf(id)));
+        }
+    }
+
+    private Key keyOf(String id) {
+        return new Key(query.collection(), id);
+    }
+
+    /** No match comes before this id. */
+    private String firstId(@Nullable String notBefore) {
+        return bounds(true, notBefore)
+                .max(Collation::compare)
+                .map(Collation::textOf)
+                .orElse("");
+    }
+
+    /** No match comes after this id. Null if a bound is no string, and so matches no id. */
+    private @Nullable String lastId(@Nullable String notAfter) {
+        byte[] bound = bounds(false, notAfter)
+                .min(Collation::compare)
+                .orElseGet(() -> JsonValue.of(Key.LAST_ID).key());
+        return bound[0] == Collation.STRING ? Objects.requireNonNullElse(Collation.textOf(bound), Key.LAST_ID) : null;
+    }
+
+    private Stream<byte[]> bounds(boolean areLower, @Nullable String id) {
+        return Stream.concat(
+                bounds(query, areLower),
+                Stream.ofNullable(id).map(text -> JsonValue.of(text).key()));
     }
 
     /** They may let in more than the conditions do, which are checked anyway. */

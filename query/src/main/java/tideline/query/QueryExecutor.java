@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.entry.StoredRecord;
 import tideline.store.api.View;
 
 /**
@@ -35,14 +37,14 @@ public final class QueryExecutor {
 
     public long count() {
         long[] count = {0};
-        candidates.visitAll(new Matches(_ -> count[0]++));
+        candidates.visitAll(new Matches(_ -> count[0]++, false));
         return count[0];
     }
 
     public Page page() {
         SortKey after = query.after() instanceof Bookmark bookmark ? bookmark.resolve(this::readKey) : null;
         var top = new TopKeys(query.sort(), after, query.limit(), this::readAgain);
-        candidates.visitBest(top, new Matches(top::offer));
+        candidates.visitBest(top, new Matches(top::offer, true));
         return new Page(top.ids(), top.bookmark());
     }
 
@@ -53,27 +55,41 @@ public final class QueryExecutor {
 
     private @Nullable SortKey readKey(String id) {
         return view.get(new Key(query.collection(), id)) instanceof Merged record
-                ? query.sort().keyOf(documentOf(record), id.getBytes(UTF_8))
+                ? query.sort().keyOf(new RecordDocument(record, fieldsRead, views::requireWanted), id.getBytes(UTF_8))
                 : null;
-    }
-
-    private Document documentOf(Merged record) {
-        return new RecordDocument(record, fieldsRead, views::requireWanted);
     }
 
     private final class Matches implements CandidateSource.Visitor {
         private final Consumer<SortKey> found;
+        private final boolean needsKeys;
+        private final Predicate<String> isRead = fieldsRead::contains;
 
-        Matches(Consumer<SortKey> found) {
+        Matches(Consumer<SortKey> found, boolean needsKeys) {
+            this.needsKeys = needsKeys;
             this.found = found;
         }
 
         @Override
-        public void check(Merged record) {
-            Document document = documentOf(record);
-            if (query.selector().matches(document)) {
-                found.accept(query.sort().keyOf(document, record.key().id().getBytes(UTF_8)));
+        public void check(Key key, StoredRecord stored) {
+            if (keyIfMatch(key, stored, views::requireWanted) instanceof SortKey match) {
+                found.accept(match);
             }
+        }
+
+        @Override
+        public @Nullable SortKey keyIfMatch(Key key, StoredRecord stored) {
+            return keyIfMatch(key, stored, () -> {});
+        }
+
+        private @Nullable SortKey keyIfMatch(Key key, StoredRecord stored, Runnable requireWanted) {
+            if (!(stored.visible(key, isRead) instanceof Merged record)) {
+                return null;
+            }
+            Document document = new RecordDocument(record, fieldsRead, requireWanted);
+            if (!query.selector().matches(document)) {
+                return null;
+            }
+            return needsKeys ? query.sort().keyOf(document, key.id().getBytes(UTF_8)) : SortKey.UNKNOWN;
         }
 
         @Override

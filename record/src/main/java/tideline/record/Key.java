@@ -1,8 +1,5 @@
 package tideline.record;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.Arrays;
 import java.util.Comparator;
 
 /** Where a record is found. */
@@ -20,8 +17,14 @@ public record Key(String collection, String id) {
     public static final String INDEXES = "tideline-indexes";
 
     /** The order of scans and exports: by collection, and then by the bytes of the id. */
-    public static final Comparator<Key> ORDER = Comparator.comparing(Key::collection)
-            .thenComparing(key -> key.id().getBytes(UTF_8), Arrays::compareUnsigned);
+    public static final Comparator<Key> ORDER = (one, other) -> {
+        int order = one.collection.compareTo(other.collection);
+        return order != 0 ? order : compareAsUtf8(one.id, other.id);
+    };
+
+    /** U+10FFFF is the last character in byte order, so no legal id comes after this. */
+    public static final String LAST_ID =
+            Character.toString(Character.MAX_CODE_POINT).repeat(MAX_ID_BYTES / 4);
 
     /** Whether a name matches {@code [a-z][a-z0-9_-]{0,63}}. */
     public static boolean isCollection(String name) {
@@ -42,6 +45,16 @@ public record Key(String collection, String id) {
     /** No client can give such a name, and it sorts before all that they can. */
     public static boolean isInternal(String collection) {
         return collection.equals(USERS) || collection.equals(HISTORY);
+    }
+
+    /** That differs from the order of strings only in that a surrogate pair comes after every other character. */
+    private static int compareAsUtf8(String one, String other) {
+        for (int i = 0; i < Math.min(one.length(), other.length()); i++) {
+            if (one.charAt(i) != other.charAt(i)) {
+                return one.codePointAt(i) - other.codePointAt(i);
+            }
+        }
+        return one.length() - other.length();
     }
 
     private static boolean isLetter(int c) {

@@ -7,7 +7,7 @@ package tideline.base.budget;
  */
 public enum HeapShare {
     /** Writes that the store has yet to flush, and the threads that fold them or that make and merge snapshots. */
-    RUNS(280),
+    RUNS(270),
     /** All that peers make a replica hold, whatever their number. {@link LinkShare} divides it. */
     LINKS(120),
 
@@ -44,6 +44,9 @@ public enum HeapShare {
 
     /** What running reads take to merge large records. */
     READERS(45),
+
+    /** What long scans have read ahead. */
+    SCANS(10),
 
     /** What long queries keep while they pause: the query itself, and the best keys so far. */
     PAUSED_QUERIES(20);

@@ -30,7 +30,6 @@ import tideline.query.segment.IndexSegment;
 import tideline.query.segment.LiveSegment;
 import tideline.query.segment.SegmentLevels;
 import tideline.record.Key;
-import tideline.record.Merged;
 import tideline.record.range.RecordRange;
 import tideline.store.api.View;
 
@@ -128,7 +127,7 @@ final class IndexScan implements CandidateSource {
         // harmless.
         if (!plan.listsEveryMatch()
                 && !(top.cutoff() instanceof SortKey cutoff && cutoff.values().getFirst()[0] != Collation.MISSING)) {
-            new CollectionScan(query, view).visitBest(top, visitor);
+            new CollectionScan(query, view, views).visitBest(top, visitor);
         }
     }
 
@@ -200,9 +199,8 @@ final class IndexScan implements CandidateSource {
     }
 
     private void read(SegmentEntries entry, Visitor visitor) {
-        if (view.get(new Key(query.collection(), new String(idOf(entry), UTF_8))) instanceof Merged record) {
-            visitor.check(record);
-        }
+        var key = new Key(query.collection(), new String(idOf(entry), UTF_8));
+        visitor.check(key, view.find(key));
     }
 
     private void forEachOnce(List<LiveSegment> among, List<Span> spans, Consumer<SegmentEntries> visit) {

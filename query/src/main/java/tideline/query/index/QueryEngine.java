@@ -101,7 +101,7 @@ public final class QueryEngine implements AutoCloseable {
             throw new IndexBuildingException();
         }
         try (View view = views.paced(views.open())) {
-            T found = searching.apply(new QueryExecutor(query, view, new CollectionScan(query, view), views));
+            T found = searching.apply(new QueryExecutor(query, view, new CollectionScan(query, view, views), views));
             output.write(new Result<>(found, indexOfIds(query)), view);
         }
     }

@@ -2,31 +2,26 @@ package tideline.record.merge;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
 import tideline.clock.LongTable;
-import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
-import tideline.record.Merged.Conflict;
 import tideline.record.Write;
 import tideline.record.entry.EntryReducer;
 import tideline.record.entry.EntryScanner;
-import tideline.record.entry.EntrySlice;
 import tideline.record.entry.EntrySource;
-import tideline.record.entry.FieldNumbers;
 import tideline.record.entry.RecordVersion;
 import tideline.record.entry.Reduction;
 import tideline.record.entry.StoredRecord;
 import tideline.record.entry.Tombstone;
 import tideline.record.entry.TombstoneSet;
-import tideline.record.update.PartName;
 
 /**
  * What some writes to one record add up to. Merging is commutative, associative and idempotent.
@@ -77,60 +72,12 @@ public record RecordState(byte[] bytes) implements StoredRecord {
 
     @Override
     public @Nullable Merged visible(Key key) {
-        RecordVersion newest = null;
-        FieldNumbers fields = new FieldNumbers();
-        List<@Nullable Shown> shown = new ArrayList<>();
-        List<RecordVersion> survivors = survivors();
-        for (RecordVersion version : survivors) {
-            EntrySlice values = version.values();
-            int from = values.from();
-            for (int field : fields.numbersOf(version.names())) {
-                EntrySlice value = new EntrySlice(values.bytes(), from, EntrySlice.endOf(values.bytes(), from));
-                from = value.to();
-                if (field == shown.size()) {
-                    if (PartName.parse(fields.name(field)) != null) {
-                        return UpdatedRecords.visible(key, survivors);
-                    }
-                    shown.add(null);
-                }
-                newest = newest == null && !value.isNone() ? version : newest;
-                if (value.isNone() || fields.name(field).isNone()) {
-                    continue;
-                }
-                if (shown.get(field) instanceof Shown winner) {
-                    winner.addLoser(value.content(), version);
-                } else {
-                    shown.set(
-                            field,
-                            new Shown(
-                                    new Field(fields.name(field).text(), value.content()), version, new ArrayList<>()));
-                }
-            }
-        }
-        return newest == null ? null : merged(key, newest, shown);
+        return visible(key, _ -> true);
     }
 
-    private record Shown(Field field, RecordVersion version, List<Conflict> losers) {
-        void addLoser(byte[] json, RecordVersion loser) {
-            losers.add(loser.losingTo(version, new Field(field.name(), json)));
-        }
-    }
-
-    private static Merged merged(Key key, RecordVersion newest, List<@Nullable Shown> byNumber) {
-        List<Shown> shown = new ArrayList<>(byNumber.size());
-        for (Shown each : byNumber) {
-            if (each != null) {
-                shown.add(each);
-            }
-        }
-        shown.sort(Comparator.comparing(each -> each.field().name()));
-        List<Field> body = new ArrayList<>(shown.size());
-        List<Conflict> conflicts = new ArrayList<>();
-        for (Shown each : shown) {
-            body.add(each.field());
-            conflicts.addAll(each.losers());
-        }
-        return new Merged(key, newest.tag(), newest.stamp(), newest.authorName(), body, conflicts);
+    @Override
+    public @Nullable Merged visible(Key key, Predicate<String> isWanted) {
+        return VisibleRecords.of(key, survivors(), isWanted);
     }
 
     @Override
@@ -216,6 +163,9 @@ public record RecordState(byte[] bytes) implements StoredRecord {
             } else {
                 versions.add(entry.version());
             }
+        }
+        if (versions.size() <= 1 && firstTombstone == bytes.length) {
+            return versions;
         }
         return EntryReducer.reduce(
                 versions,

@@ -108,7 +108,7 @@ public final class QueryAudit {
         do {
             String json = "{%s, \"bookmark\":%s}".formatted(members, bookmark);
             Query query = Query.parse(json.getBytes(UTF_8));
-            QueryExecutor scan = new QueryExecutor(query, expected, new CollectionScan(query, expected), views);
+            QueryExecutor scan = new QueryExecutor(query, expected, new CollectionScan(query, expected, views), views);
             if (query.count()) {
                 return requireAnswer(json, QueryExecutor::count, scan.count());
             }

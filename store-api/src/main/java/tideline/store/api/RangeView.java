@@ -63,6 +63,11 @@ public final class RangeView implements View {
     }
 
     @Override
+    public KeyLayout layout() {
+        return view.layout();
+    }
+
+    @Override
     public long step() {
         return view.step();
     }

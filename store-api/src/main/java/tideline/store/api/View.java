@@ -8,7 +8,7 @@ import tideline.record.entry.StoredRecord;
 import tideline.record.range.RangeSet;
 import tideline.record.range.Scope;
 
-/** The store at one instant. For one thread at a time; cheap to take, but holds disk space until it is closed. */
+/** The store at one instant. It is cheap to take, but holds disk space until it is closed. Several threads may read one of the store's own views at once, each with its own cursors. */
 public interface View extends AutoCloseable {
     /** Exactly the writes that this view shows. */
     ClockMap applied();
@@ -23,6 +23,11 @@ public interface View extends AutoCloseable {
         return RangeSet.ALL;
     }
 
+    /** It can be asked until the view is closed. */
+    default KeyLayout layout() {
+        return KeyLayout.UNKNOWN;
+    }
+
     /** Counts the changes to what is applied, since the store was opened. See {@code StoreListener}. */
     long step();
 
@@ -31,7 +36,6 @@ public interface View extends AutoCloseable {
 
     /**
      * A record's entries, which tell whether it is large before any work is spent on merging them.
-     * The store's own views let several threads do this at once.
      */
     StoredRecord find(Key key);
 

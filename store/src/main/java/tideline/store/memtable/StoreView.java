@@ -3,9 +3,11 @@ package tideline.store.memtable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import tideline.record.entry.EntrySource;
 import tideline.record.entry.StoredRecord;
 import tideline.record.merge.RecordState;
 import tideline.record.range.Scope;
+import tideline.store.api.KeyLayout;
 import tideline.store.api.RecordCursor;
 import tideline.store.memtable.HotRecordCache.Known;
 import tideline.store.rocks.DiskCursor;
@@ -32,7 +35,7 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
     private final StoreState contents;
     private final DiskView disk;
     private final HotRecordCache hot;
-    private final List<DiskCursor> cursors = new ArrayList<>();
+    private final Collection<DiskCursor> cursors = new ConcurrentLinkedQueue<>();
     private boolean closed;
 
     public StoreView(StoreState contents, HotRecordCache hot) {
@@ -123,6 +126,11 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
         try (DiskCursor onDisk = disk.cursor(range)) {
             return reader.apply(withRuns(onDisk, range));
         }
+    }
+
+    @Override
+    public KeyLayout layout() {
+        return new StoreLayout(disk, contents.runs());
     }
 
     @Override

@@ -15,6 +15,7 @@ import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
 import tideline.store.api.StoreDamagedException;
 import tideline.store.row.KeyRange;
@@ -24,6 +25,8 @@ import tideline.store.row.RowKeys;
 public final class DiskView {
     /** RocksDB tells a value's size only by copying it, and nearly every row fits one of these. */
     private static final int BUFFER_BYTES = 288 << 10;
+
+    private static final int MOST_PASSED_BYTES = 16 << 20;
 
     /** No thread waits while it has one, so there are no more than have ever read at once. */
     private static final Queue<byte[]> SPARE_BUFFERS = new ConcurrentLinkedQueue<>();
@@ -95,6 +98,29 @@ public final class DiskView {
     /** Ascending keys with roughly this many bytes of files between each and the next. */
     public List<byte[]> cuts(long everyBytes) {
         return KeyPartitioner.every(everyBytes, db);
+    }
+
+    /** At most so many of those, from a key on. */
+    public List<byte[]> cutsFrom(byte[] key, long everyBytes, int count) {
+        return KeyPartitioner.from(key, everyBytes, count, db);
+    }
+
+    /** The key that lies so many rows before the end of a range, or fewer large ones. Null if none can be found. */
+    public byte @Nullable [] keyBefore(KeyRange range, int rows) {
+        try (RocksIterator iterator = db.newIterator(scans)) {
+            return MergeOperator.JOINING_ONLY.call(() -> {
+                iterator.seekForPrev(range.until());
+                long bytes = 0;
+                for (int passed = 0; iterator.isValid(); passed++, iterator.prev()) {
+                    byte[] key = iterator.key();
+                    bytes += iterator.value(new byte[0]);
+                    if (passed == rows || bytes > MOST_PASSED_BYTES || Arrays.compareUnsigned(key, range.from()) < 0) {
+                        return key;
+                    }
+                }
+                return null;
+            });
+        }
     }
 
     /** Where there is damage, it cannot tell. */

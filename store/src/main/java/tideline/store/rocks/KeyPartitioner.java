@@ -27,23 +27,35 @@ final class KeyPartitioner {
 
     private final RocksDB db;
     private final long partBytes;
+    private final BigInteger start;
+    private final int mostCuts;
     private final List<byte[]> cuts = new ArrayList<>();
     private long bytesSinceCut;
 
-    private KeyPartitioner(RocksDB db, long partBytes) {
+    private KeyPartitioner(RocksDB db, long partBytes, BigInteger start, int mostCuts) {
+        this.start = start;
+        this.mostCuts = mostCuts;
         this.db = db;
         this.partBytes = partBytes;
     }
 
     /** In ascending order. */
     static List<byte[]> every(long partBytes, RocksDB db) {
-        KeyPartitioner finder = new KeyPartitioner(db, partBytes);
+        KeyPartitioner finder = new KeyPartitioner(db, partBytes, LOWEST, Integer.MAX_VALUE);
         finder.walk(LOWEST, HIGHEST);
         // A cut among the overflows stands for one before the record that they belong to.
         return finder.cuts.stream()
                 .map(cut -> cut[0] == 0 ? OverflowRef.recordKeyOf(cut) : cut)
                 .sorted(Arrays::compareUnsigned)
                 .toList();
+    }
+
+    /** The first few above a record's key, in ascending order. */
+    static List<byte[]> from(byte[] key, long partBytes, int count, RocksDB db) {
+        BigInteger start = LOWEST.add(new BigInteger(1, Arrays.copyOf(key, KEY_BYTES)));
+        KeyPartitioner finder = new KeyPartitioner(db, partBytes, start, count);
+        finder.walk(LOWEST, HIGHEST);
+        return finder.cuts;
     }
 
     static long bytesIn(KeyRange range, RocksDB db) {
@@ -54,7 +66,10 @@ final class KeyPartitioner {
     }
 
     private void walk(BigInteger from, BigInteger until) {
-        long bytes = bytesIn(new KeyRange(keyOf(from), keyOf(until)), db);
+        if (until.compareTo(start) <= 0 || cuts.size() == mostCuts) {
+            return;
+        }
+        long bytes = bytesIn(new KeyRange(keyOf(from.max(start)), keyOf(until)), db);
         BigInteger middle = from.add(until).shiftRight(1);
         if (bytes > partBytes / 2 && middle.compareTo(from) > 0) {
             walk(from, middle);

@@ -64,6 +64,12 @@ public abstract sealed class SortedRun permits PlainRun, PackedRun {
     /** As {@link #bytesIn}, for all its rows. */
     public abstract int rowBytes();
 
+    /** The key of a row that lies about so many rows before a key. Null if there are fewer. */
+    public byte @Nullable [] keyBefore(byte @Nullable [] until, int rows) {
+        long offset = bytesIn(new KeyRange(new byte[0], until)) - (rows + 1L) * rowBytes() / Math.max(1, size());
+        return offset < 0 || size() == 0 ? null : keyAround((int) offset);
+    }
+
     /** A key near the row that has the byte at this offset. */
     abstract byte[] keyAround(int offset);
 

@@ -8,7 +8,7 @@ import java.lang.invoke.MethodHandle;
 
 /** Lowers a thread's priority with the kernel, which {@link Thread#setPriority} does not do on Linux. */
 @SuppressWarnings("restricted")
-final class ThreadPriority {
+public final class ThreadPriority {
     /** About a fifth of an ordinary thread's share. Much less, and a busy host would starve a catch-up. */
     private static final int NICE = 7;
 
@@ -18,7 +18,7 @@ final class ThreadPriority {
     private ThreadPriority() {}
 
     /** Threads that this one starts inherit it. Does nothing elsewhere than Linux, where it would affect them all. */
-    static void lower() {
+    public static void lower() {
         if (System.getProperty("os.name").equals("Linux")) {
             Linker linker = Linker.nativeLinker();
             MethodHandle setPriority = linker.downcallHandle(

@@ -8,11 +8,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
 import tideline.clock.ClockMap;
+import tideline.query.scan.ScanHelpers;
 import tideline.record.Key;
 import tideline.record.entry.EntrySource;
 import tideline.record.entry.StoredRecord;
 import tideline.record.range.RangeSet;
 import tideline.record.range.Scope;
+import tideline.store.api.KeyLayout;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.View;
 
@@ -22,27 +24,14 @@ final class PacedView implements View {
         /** Throws if the read should end here. */
         void requireWanted() throws IOException;
 
+        /** The read expects to take this much longer. */
+        default void foresee(long nanos) throws IOException {}
+
         default void pauseIfDue(Runnable beforePausing) throws IOException {}
 
         /** Returns whether the read may have the wide window until it next pauses, and waits for that if it may. */
         default boolean awaitWideWindow() throws IOException {
             return false;
-        }
-    }
-
-    /** Carries a pace's failure through the view's methods, apart from the store's own failures. */
-    static final class Interruption extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        private final IOException reason;
-
-        Interruption(IOException reason) {
-            super(reason);
-            this.reason = reason;
-        }
-
-        IOException reason() {
-            return reason;
         }
     }
 
@@ -77,6 +66,11 @@ final class PacedView implements View {
     @Override
     public RangeSet shownRanges() {
         return view.shownRanges();
+    }
+
+    @Override
+    public KeyLayout layout() {
+        return view.layout();
     }
 
     @Override
@@ -130,6 +124,17 @@ final class PacedView implements View {
         } finally {
             mayPause = true;
         }
+    }
+
+    @Nullable
+    ScanHelpers helpersFrom(HelperThreads threads) {
+        return threads.lendTo(view, this::pauseIfDue, nanos -> {
+            try {
+                pace.foresee(nanos);
+            } catch (IOException e) {
+                throw new Interruption(e);
+            }
+        });
     }
 
     void requireWanted() {

@@ -1,7 +1,9 @@
 package tideline.server.api.call;
 
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tideline.query.ViewSource;
+import tideline.query.scan.ScanHelpers;
 import tideline.record.range.RangeSet;
 import tideline.store.api.RangeView;
 import tideline.store.api.View;
@@ -17,6 +19,11 @@ record RangeViews(ViewSource views, RangeSet ranges) implements ViewSource {
     @Override
     public View paced(View view) {
         return views.paced(new RangeView(view, ranges));
+    }
+
+    @Override
+    public @Nullable ScanHelpers helpers() {
+        return views.helpers();
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
 import tideline.query.ViewSource;
+import tideline.query.scan.ScanHelpers;
 import tideline.record.range.RangeSet;
 import tideline.server.http.Request;
 import tideline.server.http.SpoolSpace;
@@ -99,6 +100,7 @@ public final class ReadScheduler {
     private final Semaphore slowSlices = new Semaphore(1, true);
 
     private final Semaphore aside = new Semaphore(MAX_ASIDE, true);
+    private final HelperThreads helperThreads = new HelperThreads();
     private final Executor threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("read-", 1).factory());
 
@@ -233,7 +235,7 @@ public final class ReadScheduler {
             return done.join();
         } catch (CompletionException e) {
             switch (e.getCause()) {
-                case PacedView.Interruption interruption -> throw interruption.reason();
+                case Interruption interruption -> throw interruption.reason();
                 case IOException failure -> throw failure;
                 case RuntimeException failure -> throw failure;
                 case null, default -> throw e;
@@ -241,7 +243,7 @@ public final class ReadScheduler {
         }
     }
 
-    private static final class PacedViews implements ViewSource {
+    private final class PacedViews implements ViewSource {
         private final Supplier<View> views;
         private final PacedView.Pace pace;
         private @Nullable PacedView latest;
@@ -260,6 +262,11 @@ public final class ReadScheduler {
         public View paced(View view) {
             latest = new PacedView(view, pace);
             return latest;
+        }
+
+        @Override
+        public @Nullable ScanHelpers helpers() {
+            return Objects.requireNonNull(latest).helpersFrom(helperThreads);
         }
 
         @Override
@@ -296,6 +303,13 @@ public final class ReadScheduler {
             startNanos = hasBegun ? startNanos : System.nanoTime();
             hasBegun = true;
             if (out.spooledBytes() > MAX_BUFFERED_BYTES || System.nanoTime() - startNanos > MAX_BUFFERED_NANOS) {
+                throw new SpooledOutput.OverflowException();
+            }
+        }
+
+        @Override
+        public void foresee(long nanos) throws IOException {
+            if (nanos > MAX_BUFFERED_NANOS) {
                 throw new SpooledOutput.OverflowException();
             }
         }

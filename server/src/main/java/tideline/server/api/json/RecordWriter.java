@@ -194,6 +194,12 @@ public record RecordWriter(JsonGenerator json, Lineage lineage, Function<Field, 
     }
 
     private void writeValue(Field field) throws IOException {
-        json.writeRawValue(field.json() == null ? "null" : new String(field.json(), UTF_8));
+        byte[] text = field.json();
+        if (text != null && text[0] == '"') {
+            // Only a string can be copied as bytes, and long values mostly are strings.
+            json.writeRawUTF8String(text, 1, text.length - 2);
+        } else {
+            json.writeRawValue(text == null ? "null" : new String(text, UTF_8));
+        }
     }
 }

@@ -50,10 +50,6 @@ public final class RecordReads {
     /** Merging more entries than this only to learn that the record is not small would double the cost of reading it. */
     private static final int MAYBE_SMALL_BYTES = 2 * SMALL_RECORD_BYTES;
 
-    /** U+10FFFF is the last character in byte order, so no legal id comes after this. */
-    private static final String AFTER_EVERY_ID =
-            Character.toString(Character.MAX_CODE_POINT).repeat(Key.MAX_ID_BYTES / 4);
-
     private static final String NDJSON = "application/x-ndjson";
 
     /** Ends with an empty line, since a proxy may give a proper end to half an export. The digest is of the plain one. */
@@ -138,18 +134,20 @@ public final class RecordReads {
         ReplicaState state = awaitRestored(call);
         boolean marksEnd = MARKED_NDJSON.equals(call.request().header("Accept"));
         HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", marksEnd ? MARKED_NDJSON : NDJSON);
-        Reading reading = Reading.ofView((view, out) -> {
-            // Any other answer shows by its own form where it ends.
-            if (!marksEnd && call.request().needsLength()) {
-                var length = new ByteCounter();
-                writeExport(view, length);
-                headers.set("Content-Length", length.count);
+        Reading reading = (views, out) -> {
+            try (View view = views.paced(views.open())) {
+                // Any other answer shows by its own form where it ends.
+                if (!marksEnd && call.request().needsLength()) {
+                    var length = new ByteCounter();
+                    ExportLines.write(view, views, lineage, length);
+                    headers.set("Content-Length", length.count);
+                }
+                ExportLines.write(view, views, lineage, out);
             }
-            writeExport(view, out);
             if (marksEnd) {
                 out.write('\n');
             }
-        });
+        };
         return StateHeader.stamp(
                 new Response(200, headers, out -> scheduler.stream(reading.within(ranges), call.request(), out)),
                 state);
@@ -173,12 +171,17 @@ public final class RecordReads {
     public Response digest(Call call) throws IOException {
         RangeSet ranges = call.readable(call.askedRanges());
         ReplicaState state = awaitCondition(call);
-        Reading reading = asObject((view, json) -> {
+        Reading reading = (views, out) -> {
             MessageDigest digest = Checksums.sha256();
-            long count = writeExport(view, new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-            json.writeStringField("digest", HexFormat.of().formatHex(digest.digest()));
-            json.writeNumberField("records", count);
-        });
+            try (View view = views.paced(views.open())) {
+                var hashed = new DigestOutputStream(OutputStream.nullOutputStream(), digest);
+                long count = ExportLines.write(view, views, lineage, hashed);
+                JsonOutput.writeObject(out, json -> {
+                    json.writeStringField("digest", HexFormat.of().formatHex(digest.digest()));
+                    json.writeNumberField("records", count);
+                });
+            }
+        };
         return StateHeader.stamp(
                 Response.of(
                         200,
@@ -194,7 +197,7 @@ public final class RecordReads {
                 String collection = first.key().collection();
                 rest.close();
                 json.writeString(collection);
-                rest = view.all(new Key(collection, AFTER_EVERY_ID));
+                rest = view.all(new Key(collection, Key.LAST_ID));
             }
             json.writeEndArray();
         });
@@ -307,18 +310,6 @@ public final class RecordReads {
             bytes += conflict.field().heapBytes();
         }
         return bytes <= SMALL_RECORD_BYTES;
-    }
-
-    private long writeExport(View view, OutputStream out) throws IOException {
-        long count = 0;
-        try (JsonGenerator json = JsonOutput.generator(out)) {
-            var writer = new RecordWriter(json, lineage);
-            for (RecordCursor records = view.all(null); records.nextRecord() instanceof Merged record; count++) {
-                writer.writeForExport(record);
-                json.writeRaw('\n');
-            }
-        }
-        return count;
     }
 
     /** @param state from before the read, which a refusal carries too */
