@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
 import tideline.base.budget.DiskBudget;
 import tideline.base.budget.DiskShare;
 import tideline.base.budget.HeapShare;
-import tideline.base.budget.Limit;
 import tideline.base.disk.DiskFullException;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -38,6 +37,7 @@ import tideline.server.api.auth.UserDirectory;
 import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.ScopeStatus;
+import tideline.server.api.call.Subscribers;
 import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.records.OwedByCopies;
 import tideline.server.api.records.PutsWhileRestoring;
@@ -45,6 +45,7 @@ import tideline.server.api.rules.RuleDirectory;
 import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
 import tideline.server.http.BodyBudget;
+import tideline.server.http.ClientCapacity;
 import tideline.server.http.HttpService;
 import tideline.server.http.SpoolSpace;
 import tideline.server.net.Address;
@@ -80,12 +81,6 @@ public final class Server implements AutoCloseable {
 
     private static final long PLACE_MILLIS = 60_000;
 
-    /** A connection with the longest head and a stalled body holds about 70 KiB. Writes find one beside all reads. */
-    private static final int MAX_CLIENT_CONNECTIONS = Math.clamp(
-            HeapShare.CONNECTIONS.bytes() / (70 << 10),
-            Limit.READS.max() + Limit.HEAVY_CONDITIONAL_WRITES.max() + 200,
-            4096);
-
     /** On its way into the log a body takes up to about this many times its size, if all of its fields are tiny. */
     private static final int EDIT_BYTES_PER_BODY_BYTE = 9;
 
@@ -102,6 +97,7 @@ public final class Server implements AutoCloseable {
     private final Lineage lineage;
     private final DiskBudget disk;
     private final BlockingReplica blockingReplica;
+    private final Subscribers subscribers;
     private final OwedByCopies owed;
     private final HttpService http;
     private final ClientPort clients;
@@ -212,6 +208,7 @@ public final class Server implements AutoCloseable {
         if (stored.scope().needsNewStore()) {
             replica.awaitWiderScope(this::widenScope);
         }
+        subscribers = Subscribers.to(stored.store().changes());
         var api = new HttpApi(
                 config.replica().name(),
                 config.replica().role(),
@@ -220,6 +217,7 @@ public final class Server implements AutoCloseable {
                 this::scopeStatus,
                 queries,
                 feedEpochs,
+                subscribers,
                 new PutsWhileRestoring(folder.putsWhileRestoring(), replica::restoringSpell),
                 guard::tokens,
                 new UserDirectory(stored.store(), () -> replica.state() == ReplicaState.RESTORING, replica::noteDamage),
@@ -229,7 +227,7 @@ public final class Server implements AutoCloseable {
                 answers);
         http = clients.serveWith(
                 new CrossOrigin(api, guard.origins()),
-                Math.min(MAX_CLIENT_CONNECTIONS, Descriptors.limit() / 2),
+                Math.min(ClientCapacity.CONNECTIONS, Descriptors.limit() / 2),
                 new BodyBudget(bodies, HeapShare.EDITS.bytes() / EDIT_BYTES_PER_BODY_BYTE));
         clientPort = bind("--http", config.http(), clients::bind);
         Address listen = isolated ? null : config.listen();
@@ -279,9 +277,11 @@ public final class Server implements AutoCloseable {
                 // Before waits are cut short, or their clients would ask again at once, and be turned away again.
                 http.hold();
                 blockingReplica.beginShutdown();
+                subscribers.review();
                 http.awaitAnswers(loop.isHalted() ? GRACE : GRACE_BEFORE_RESTART);
             } else {
                 blockingReplica.beginShutdown();
+                subscribers.review();
                 http.drain(GRACE);
             }
             handOver();

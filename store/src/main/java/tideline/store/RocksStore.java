@@ -49,6 +49,7 @@ import tideline.store.memtable.MemtableBudget;
 import tideline.store.memtable.MemtableSet;
 import tideline.store.memtable.ParallelBlockSorter;
 import tideline.store.memtable.ReclaimProgress;
+import tideline.store.memtable.StoreChanges;
 import tideline.store.memtable.StoreDraft;
 import tideline.store.memtable.StoreView;
 import tideline.store.rocks.RocksDatabase;
@@ -344,6 +345,10 @@ public final class RocksStore implements Store {
     /** As {@link #view}, with the rows as they are stored. */
     public RowSource rows() {
         return openView();
+    }
+
+    public StoreChanges changes() {
+        return memtables.changes();
     }
 
     /** A view whose {@link View#step} is at least this shows the users as they are now. From any thread, without blocking. */

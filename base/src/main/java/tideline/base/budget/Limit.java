@@ -82,11 +82,14 @@ public enum Limit {
     SYNC_BYTES(1 << 20, 413, "The request for a sync may have %s bytes. Send its checkpoint unchanged."),
     SYNC_RANGES(256, 400, "A sync may have %s ranges. Give wider ones."),
 
-    READS(1_600, 503, "This replica has %s reads under way. Try again, or try another replica."),
+    READS(
+            3_136,
+            503,
+            "This replica has all the reads under way that it can take, which is at most %s. Try again, or try another replica."),
     WAITING_READS(1_024, 503, "This replica has %s reads that wait_for something. Try again, or try another replica."),
     LARGE_QUERIES(16, 503, "This replica has %s queries of over 72 KiB under way. Try again, or split the query."),
-    FEEDS(256, 503, "This replica serves %s change feeds at once. Try later."),
-    LIVE_QUERIES(256, 503, "This replica serves %s live queries at once. Try later."),
+    FEEDS(2_048, 503, "This replica serves at most %s change feeds and live queries at once. Try later."),
+    LIVE_QUERIES(2_048, 503, "This replica serves at most %s live queries and change feeds at once. Try later."),
     SYNCS(1_024, 503, "This replica serves %s syncs at once. Try later, or try another replica."),
     UPLOADS(256, 503, "This replica takes %s files at once. Try again."),
     COPYING_WRITE_BYTES(

@@ -40,6 +40,7 @@ import tideline.server.api.call.ScopeCheck;
 import tideline.server.api.call.ScopeStatus;
 import tideline.server.api.collections.HistoryCalls;
 import tideline.server.api.collections.RuleCalls;
+import tideline.server.api.call.Subscribers;
 import tideline.server.api.feeds.ChangeFeeds;
 import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.files.FileReads;
@@ -62,6 +63,7 @@ import tideline.server.api.rules.RuleDirectory;
 import tideline.server.api.rules.RuledWrites;
 import tideline.server.api.users.UserReads;
 import tideline.server.api.users.UserWrites;
+import tideline.server.http.ClientCapacity;
 import tideline.server.http.Handler;
 import tideline.server.http.Problem;
 import tideline.server.http.Quota;
@@ -91,7 +93,7 @@ public final class HttpApi implements Handler {
     private final Metrics metrics;
     private final RecordReads reads;
     private final RepeatedWrites repeats;
-    private final Quota readsUnderWay = new Quota(Limit.READS);
+    private final Quota readsUnderWay = new Quota(Limit.READS, new Semaphore(ClientCapacity.READS));
     private final Semaphore reporting = new Semaphore(REPORTS_AT_ONCE, true);
     private final List<Route> routes;
 
@@ -103,6 +105,7 @@ public final class HttpApi implements Handler {
             Supplier<ScopeStatus> scope,
             QueryEngine engine,
             FeedEpochs feedEpochs,
+            Subscribers subscribers,
             PutsWhileRestoring ownPuts,
             Supplier<Tokens> tokens,
             UserDirectory users,
@@ -118,7 +121,7 @@ public final class HttpApi implements Handler {
         Store store = replica.storage().store();
         var scheduler = new ReadScheduler(store::view, store::lastingView, spools);
         this.reads = new RecordReads(replica, scheduler, ownPuts);
-        var queries = new QueryCalls(replica, reads, engine, scheduler);
+        var queries = new QueryCalls(replica, reads, engine, scheduler, subscribers);
         this.repeats = new RepeatedWrites(replica);
         var rights = new WriteRights(replica, role);
         var writes = new RecordWrites(
@@ -131,7 +134,7 @@ public final class HttpApi implements Handler {
                 ownPuts,
                 metrics);
         var indexes = new IndexCalls(engine, writes);
-        var changeFeeds = new ChangeFeeds(replica, name, replica::confirmed, feedEpochs, spools);
+        var changeFeeds = new ChangeFeeds(replica, name, replica::confirmed, feedEpochs, subscribers, spools);
         var statusCalls = new StatusCalls(replica, files, scope, metrics);
         var fileReads = new FileReads(files, reads, replica.storage().lineage());
         var fileWrites = new FileWrites(replica, files, writes);

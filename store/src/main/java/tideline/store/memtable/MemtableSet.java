@@ -61,6 +61,7 @@ public final class MemtableSet implements AutoCloseable {
     private final UpdatedFields updatedFields = new UpdatedFields();
     private volatile StoreState contents;
     private final Lock ingesting;
+    private final StoreChanges changes = new StoreChanges();
     private volatile long usersChangedAtStep;
     private volatile boolean hasOverflows;
 
@@ -127,6 +128,7 @@ public final class MemtableSet implements AutoCloseable {
             if (hasUsers) {
                 usersChangedAtStep = next.step();
             }
+            changes.noteWrites(next.step(), runs);
             listener.beforeWrites(stepOf(next), runs);
             return next;
         });
@@ -146,6 +148,10 @@ public final class MemtableSet implements AutoCloseable {
     /** The last step that may have changed a user. It is set before any view shows that step. */
     public long usersChangedAtStep() {
         return usersChangedAtStep;
+    }
+
+    public StoreChanges changes() {
+        return changes;
     }
 
     public StoreListener listener() {
@@ -220,6 +226,7 @@ public final class MemtableSet implements AutoCloseable {
                 StoreState next = now.afterInstall(
                         rows, flushed, joined.join(now.applied().since(before), lineage));
                 usersChangedAtStep = next.step();
+                changes.noteUnseenWrites(next.step());
                 listener.beforeInstall(stepOf(next));
                 return next;
             });
@@ -239,6 +246,7 @@ public final class MemtableSet implements AutoCloseable {
             ingest(writes, flushed, (now, rows) -> {
                 StoreState next = now.afterInstall(rows, flushed, advance.apply(now.applied()));
                 usersChangedAtStep = next.step();
+                changes.noteUnseenWrites(next.step());
                 listener.beforeUnseenWrites(stepOf(next), keys);
                 return next;
             });
@@ -429,6 +437,7 @@ public final class MemtableSet implements AutoCloseable {
     private synchronized StoreState update(UnaryOperator<StoreState> change) {
         StoreState changed = change.apply(contents);
         contents = changed;
+        changes.noteShown(changed.step());
         return changed;
     }
 

@@ -2,6 +2,7 @@ package tideline.server.api.feeds;
 
 import java.util.HexFormat;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,6 +14,7 @@ import tideline.log.LogExtent;
 import tideline.record.range.RangeSet;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
+import tideline.server.api.call.Subscribers;
 import tideline.server.http.Problem;
 import tideline.server.http.Quota;
 import tideline.server.http.Response;
@@ -69,8 +71,11 @@ public final class ChangeFeeds {
     private final Supplier<ClockMap> confirmed;
     private final FeedEpochs feedEpochs;
     private final SpoolSpace spools;
-    private final Quota feeds = new Quota(Limit.FEEDS);
+    private final Subscribers subscribers;
+    private final Quota feeds;
     private final Semaphore decoders = new Semaphore(MAX_DECODING, true);
+    private final LatestContext readable;
+    private final LatestContext logged;
     private ClockMap countedAtOldest = ClockMap.EMPTY;
     private long installed;
 
@@ -79,7 +84,12 @@ public final class ChangeFeeds {
             String writer,
             Supplier<ClockMap> confirmed,
             FeedEpochs feedEpochs,
+            Subscribers subscribers,
             SpoolSpace spools) {
+        this.subscribers = subscribers;
+        this.feeds = new Quota(Limit.FEEDS, subscribers.places());
+        this.readable = new LatestContext(replica.storage().lineage());
+        this.logged = new LatestContext(replica.storage().lineage());
         this.writer = writer;
         this.confirmed = confirmed;
         this.spools = spools;
@@ -110,6 +120,19 @@ public final class ChangeFeeds {
 
     FeedEpochs feedEpochs() {
         return feedEpochs;
+    }
+
+    Subscribers subscribers() {
+        return subscribers;
+    }
+
+    boolean isReadable(Predicate<CausalContext> isEnough) {
+        return readable.test(replica.storage().store().applied(), isEnough);
+    }
+
+    /** Readers see a snapshot before the log tells of it. What they write meanwhile must not come before its reset. */
+    boolean isInstalling(ClockMap shown, LogExtent extent) {
+        return !shown.equals(extent.newest()) && !logged.test(extent.newest(), held -> held.covers(shown));
     }
 
     /** A feed needs one of these to have blocks in memory. */

@@ -32,7 +32,10 @@ import tideline.sync.host.Storage;
  */
 final class FeedSubscription {
     private static final int READ_BYTES = 64 * 1024;
-    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** The end of an install is no step of the store's, so nothing wakes a feed for it. */
+    private static final long INSTALL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private static final long KEEP_ALIVE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Where a subscriber stands. The last two are as in {@link Cursor}. */
@@ -66,7 +69,6 @@ final class FeedSubscription {
     private final ChangeWriter changes;
     private final SpooledOutput out;
     private final CausalContext nothing;
-    private CausalContext readable;
     private long keptAliveAtNanos = System.nanoTime();
 
     FeedSubscription(BlockingReplica replica, ChangeFeeds changeFeeds, Call call, RangeSet ranges, SpooledOutput out) {
@@ -78,7 +80,6 @@ final class FeedSubscription {
         this.changes = new ChangeWriter(storage.lineage(), ranges, out);
         this.out = out;
         this.nothing = new CausalContext(storage.lineage(), ClockMap.EMPTY);
-        this.readable = nothing;
     }
 
     void follow(@Nullable Cursor start) throws IOException {
@@ -115,6 +116,7 @@ final class FeedSubscription {
 
     @SuppressWarnings("ThreadPriorityCheck") // virtual threads are not pre-empted, so the yield is for fairness
     private Place advance(Place place) throws IOException {
+        long shownStep = shownStep();
         // In this order: whatever the writers up to this end had read is in the store's map, and then in the log's.
         long end = storage.log().extent().end();
         ClockMap shown = storage.store().applied();
@@ -124,26 +126,32 @@ final class FeedSubscription {
         }
         place.passed().forgetUpTo(extent.oldest());
         place.passed().noteConfirmed(changeFeeds.confirmed());
-        if (place.passed().position() == end || isInstalling(shown, extent)) {
-            idle();
+        if (changeFeeds.isInstalling(shown, extent)) {
+            requireWanted();
+            LockSupport.parkNanos(INSTALL_POLL_NANOS);
+            return place;
+        }
+        if (place.passed().position() == end) {
+            awaitStepAfter(shownStep);
             return place;
         }
         Step step = decoding(() -> step(place, end));
         out.flush();
         Thread.yield();
         return switch (step) {
-            case Advanced() -> place;
+            case Advanced() -> {
+                if (place.passed().position() >= end) {
+                    // Even if there is more by now, so that a crowd of feeds takes writes in batches.
+                    awaitStepAfter(shownStep);
+                }
+                yield place;
+            }
             case Unreadable(TickRanges writes) -> {
                 awaitReadable(held -> held.covers(writes));
                 yield place;
             }
             case Lost lost -> reset(lost);
         };
-    }
-
-    /** Readers see a snapshot before the log tells of it. What they write meanwhile must not come before its reset. */
-    private boolean isInstalling(ClockMap shown, LogExtent extent) {
-        return !shown.equals(extent.newest()) && !new CausalContext(storage.lineage(), extent.newest()).covers(shown);
     }
 
     private interface Decoding<T> {
@@ -170,7 +178,7 @@ final class FeedSubscription {
     /** @param start the position of the first block, which may be before the place */
     private Step write(List<Block> blocks, long start, Place place) throws IOException {
         List<Block> shown = blocks.stream()
-                .takeWhile(block -> isReadable(held -> held.covers(block.ranges())))
+                .takeWhile(block -> changeFeeds.isReadable(held -> held.covers(block.ranges())))
                 .toList();
         if (shown.isEmpty() && !blocks.isEmpty()) {
             return new Unreadable(blocks.getFirst().ranges());
@@ -215,24 +223,24 @@ final class FeedSubscription {
     }
 
     private void awaitReadable(Predicate<CausalContext> isEnough) throws IOException {
-        while (!isReadable(isEnough)) {
+        for (long step = shownStep(); !changeFeeds.isReadable(isEnough); step = shownStep()) {
             keepAlive(": waiting for writes to become readable");
-            idle();
+            awaitStepAfter(step);
         }
     }
 
-    private boolean isReadable(Predicate<CausalContext> isEnough) {
-        if (!isEnough.test(readable)) {
-            readable = new CausalContext(storage.lineage(), storage.store().applied());
-            return isEnough.test(readable);
-        }
-        return true;
+    private long shownStep() {
+        return changeFeeds.subscribers().changes().shownStep();
     }
 
-    private void idle() throws IOException {
+    private void awaitStepAfter(long step) throws IOException {
+        requireWanted();
+        changeFeeds.subscribers().feeds().sleep(() -> shownStep() > step || replica.isStopping());
+    }
+
+    private void requireWanted() throws IOException {
         request.requireClient();
         authorisation.require();
-        LockSupport.parkNanos(POLL_NANOS);
     }
 
     private void keepAlive(String line) throws IOException {

@@ -9,19 +9,20 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import tideline.base.bytes.Checksums;
-import tideline.clock.ClockMap;
+import tideline.record.Key;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.PartialAnswers;
+import tideline.server.api.call.Subscribers;
 import tideline.server.api.json.JsonOutput;
 
 /**
- * One client's live query: it is run again whenever the store has changed, and its answer is sent if that differs.
- * Watching the store's map, and not the log, means that a snapshot is a change like any other.
+ * One client's live query: it is run again whenever its collection may have changed, and its answer is sent if that differs.
+ * Watching the store, and not the log, means that a snapshot is a change like any other.
  */
 final class LiveQuery {
-    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long KEEP_ALIVE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** A busy store is always changing, so a query rests this many times as long as it ran. */
@@ -35,6 +36,8 @@ final class LiveQuery {
     }
 
     private final BlockingReplica replica;
+    private final Subscribers subscribers;
+    private final String collection;
     private final Call call;
     private final OutputStream client;
     private byte[] sentHash = {};
@@ -44,15 +47,17 @@ final class LiveQuery {
 
     private long sentNanos = System.nanoTime();
 
-    LiveQuery(BlockingReplica replica, Call call, OutputStream client) {
+    LiveQuery(BlockingReplica replica, Subscribers subscribers, String collection, Call call, OutputStream client) {
         this.replica = replica;
+        this.subscribers = subscribers;
+        this.collection = collection;
         this.call = call;
         this.client = client;
     }
 
     void follow(Run query) throws IOException {
         while (mayGoOn()) {
-            ClockMap before = replica.storage().store().applied();
+            long before = subscribers.changes().shownStep();
             long startNanos = System.nanoTime();
             query.answerTo(this::writeIfChanged);
             long endNanos = System.nanoTime();
@@ -84,18 +89,22 @@ final class LiveQuery {
         }
     }
 
-    private void awaitChange(ClockMap before, long notBeforeNanos) throws IOException {
+    private void awaitChange(long sinceStep, long notBeforeNanos) throws IOException {
+        // An answer also names the index that it used.
+        BooleanSupplier hasChanged = () -> subscribers.changes().mayHaveChanged(collection, sinceStep)
+                || subscribers.changes().mayHaveChanged(Key.INDEXES, sinceStep);
+        while (System.nanoTime() - notBeforeNanos < 0) {
+            LockSupport.parkNanos(notBeforeNanos - System.nanoTime());
+        }
         do {
-            LockSupport.parkNanos(POLL_NANOS);
+            subscribers.liveQueries().sleep(() -> hasChanged.getAsBoolean() || replica.isStopping());
             call.request().requireClient();
             call.authorisation().require();
             if (System.nanoTime() - sentNanos > KEEP_ALIVE_NANOS) {
                 client.write(": still here\n\n".getBytes(UTF_8));
                 flush();
             }
-        } while (mayGoOn()
-                && (System.nanoTime() - notBeforeNanos < 0
-                        || replica.storage().store().applied().equals(before)));
+        } while (mayGoOn() && !hasChanged.getAsBoolean());
     }
 
     private void flush() throws IOException {

@@ -27,6 +27,7 @@ import tideline.record.range.RecordRange;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.ReadScheduler;
+import tideline.server.api.call.Subscribers;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.RecordWriter;
@@ -55,9 +56,17 @@ public final class QueryCalls {
     private final QueryEngine engine;
     private final ReadScheduler scheduler;
     private final Quota largeQueries = new Quota(Limit.LARGE_QUERIES);
-    private final Quota liveQueries = new Quota(Limit.LIVE_QUERIES);
+    private final Subscribers subscribers;
+    private final Quota liveQueries;
 
-    public QueryCalls(BlockingReplica replica, RecordReads reads, QueryEngine engine, ReadScheduler scheduler) {
+    public QueryCalls(
+            BlockingReplica replica,
+            RecordReads reads,
+            QueryEngine engine,
+            ReadScheduler scheduler,
+            Subscribers subscribers) {
+        this.subscribers = subscribers;
+        this.liveQueries = new Quota(Limit.LIVE_QUERIES, subscribers.places());
         this.reads = reads;
         this.replica = replica;
         this.lineage = replica.storage().lineage();
@@ -89,9 +98,10 @@ public final class QueryCalls {
         request.join(liveQueries);
         var query = new PendingQuery(text.getBytes(UTF_8), request, scheduler);
         RangeSet ranges = readable(query, call);
+        String collection = query.inspect(Query::collection);
         return Response.ofEvents(client -> {
                     try (var out = KeptAliveStream.over(client, KeptAliveStream.INTERVAL)) {
-                        new LiveQuery(replica, call, out)
+                        new LiveQuery(replica, subscribers, collection, call, out)
                                 .follow(receiver -> run(query, ranges, request, receiver, out));
                     }
                 })

@@ -21,10 +21,10 @@ import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tideline.base.budget.Limit;
 import tideline.server.Config.Security;
 import tideline.server.StartupException;
 import tideline.server.TestServer;
+import tideline.server.http.ClientCapacity;
 import tideline.sync.model.Role;
 
 /** Event streams that are opened as WebSockets. */
@@ -87,7 +87,7 @@ class WebSocketsTest {
     void webSocketsCountTowardsTheLimitUntilTheyAreClosed() throws Exception {
         try (var depot = start(null)) {
             List<Page> pages = new ArrayList<>();
-            while (pages.size() < Limit.LIVE_QUERIES.max()) {
+            while (pages.size() < ClientCapacity.SUBSCRIBERS) {
                 pages.add(new Page(depot, LIVE, CREW));
             }
             new Page(depot, LIVE, CREW).await("refused: ", "\"status\":503");

@@ -31,6 +31,7 @@ import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.ScopeCheck;
 import tideline.server.api.call.ScopeStatus;
+import tideline.server.api.call.Subscribers;
 import tideline.server.http.BodyBudget;
 import tideline.server.http.Handler;
 import tideline.server.http.HttpService;
@@ -40,6 +41,7 @@ import tideline.server.http.Response;
 import tideline.server.http.Spaces;
 import tideline.server.net.SocketThreads;
 import tideline.store.api.Store;
+import tideline.store.memtable.StoreChanges;
 import tideline.sync.host.Storage;
 
 /** Feeds from a real log, beside a store that can be held at the moment when it shows a snapshot and the log does not. */
@@ -65,6 +67,7 @@ class FeedSubscriptionTest implements Handler {
                     "depot-1",
                     () -> ClockMap.EMPTY,
                     FeedEpochs.begin(dir.resolve("runs"), 1, 0),
+                    Subscribers.to(new StoreChanges()),
                     Spaces.NO_ROOM);
             var service = new HttpService(this, 1, new BodyBudget(Spaces.NO_ROOM, 1));
             Channel port = sockets.bind(TestServer.ANY_PORT, service::serve);
