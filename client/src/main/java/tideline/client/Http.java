@@ -225,6 +225,9 @@ final class Http implements AutoCloseable {
 
     /** UTF-8 would turn half of a surrogate pair into a question mark, and so one id into another. */
     private static String encodable(String json) {
+        if (json.chars().noneMatch(c -> Character.isSurrogate((char) c))) {
+            return json;
+        }
         return HALF_A_PAIR
                 .matcher(json)
                 .replaceAll(half -> "\\\\u%04X".formatted((int) half.group().charAt(0)));
@@ -312,7 +315,7 @@ final class Http implements AutoCloseable {
     /** A proxy that compresses marks it as weak, and it would then match nothing. */
     private static @Nullable String entityTagOf(ClassicHttpResponse response) {
         Header etag = response.getFirstHeader("ETag");
-        return etag == null ? null : etag.getValue().replaceFirst("^W/", "");
+        return etag == null ? null : etag.getValue().substring(etag.getValue().startsWith("W/") ? 2 : 0);
     }
 
     private static String readAndClose(ClassicHttpResponse response) throws IOException {

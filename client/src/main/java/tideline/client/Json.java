@@ -145,6 +145,9 @@ public final class Json {
         if (type == Json.class) {
             return type.cast(this);
         }
+        if (type == String.class && text.startsWith("\"") && text.indexOf('\\') < 0) {
+            return type.cast(text.substring(1, text.length() - 1));
+        }
         return unchecked(() -> {
             try (JsonParser parser = new ExactNumbers(EXACT.createParser(text))) {
                 return EXACT.readValue(parser, type);
@@ -264,6 +267,13 @@ public final class Json {
     }
 
     private static String copyValue(JsonParser parser, ObjectWriter style) throws IOException {
+        // Most values are one of these, and making a generator would cost far more than they do.
+        if (parser.currentToken().isNumeric() || parser.currentToken().isBoolean()) {
+            return parser.getText();
+        }
+        if (parser.hasToken(JsonToken.VALUE_STRING) && needsNoEscape(parser.getText())) {
+            return '"' + parser.getText() + '"';
+        }
         var copy = new ByteArrayOutputStream();
         try (JsonGenerator generator = style.createGenerator(copy)) {
             do {
@@ -275,6 +285,16 @@ public final class Json {
             } while (!generator.getOutputContext().inRoot() && parser.nextToken() != null);
         }
         return copy.toString(UTF_8);
+    }
+
+    private static boolean needsNoEscape(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if (c < ' ' || c == '"' || c == '\\' || Character.isSurrogate(c)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     static final class Reader extends JsonDeserializer<Json> {

@@ -25,6 +25,7 @@ import tideline.client.TidelineException.Refused;
 final class ImportBatches {
     private static final int USUAL_BATCH_BYTES = 4 << 20;
     private static final int MAX_BATCH_BYTES = 16 << 20;
+    private static final int SMALL_BODY_CHARS = 4 << 10;
     private static final int BATCH_LINES = 5000;
     private static final int STOP_WAIT_SECONDS = 10;
 
@@ -244,7 +245,19 @@ final class ImportBatches {
         return blamed.place() + ": " + refusal.substring(blame.end());
     }
 
+    /** Or a little more, for a plain edit, which is not worth writing out twice. */
     private static long lineBytes(Edit edit) {
+        if (edit.body() instanceof Json body
+                && edit.nulls().isEmpty()
+                && edit.resolves().isEmpty()
+                && edit.replaces() == null
+                && edit.ifMatch() == null
+                && body.toString().length() < SMALL_BODY_CHARS) {
+            return lineBytes(body.toString())
+                    + 6L * edit.id().length()
+                    + edit.collection().length()
+                    + 100;
+        }
         return lineBytes(Json.of(edit).toString());
     }
 

@@ -127,6 +127,7 @@ public final class QueryEngine implements AutoCloseable {
     }
 
     /** Returns false, having written nothing, if the index is unbuilt or fails. */
+    @SuppressWarnings("ReferenceEquality")
     private <T, E extends Exception> boolean tryIndex(
             IndexMaintainer maintainer,
             @Nullable String name,
@@ -134,8 +135,10 @@ public final class QueryEngine implements AutoCloseable {
             ViewSource views,
             Output<T, E> output)
             throws E {
+        boolean wasIdle = !maintainer.isLatelyWanted();
         maintainer.noteWanted();
-        if (!maintainer.index().state().isBuilt()) {
+        IndexState before = maintainer.index().state();
+        if (!before.isBuilt()) {
             return false;
         }
         try (IndexedView now = maintainer.index().read(views::open)) {
@@ -149,10 +152,13 @@ public final class QueryEngine implements AutoCloseable {
             return true;
         } catch (IndexFailure failure) {
             maintainer.fail(failure);
+            indexes.wake();
             return false;
         } finally {
-            // There is a new level to merge, or an index to build.
-            indexes.wake();
+            if (wasIdle || maintainer.index().state() != before) {
+                // There is a new level to merge, or work that was put off.
+                indexes.wake();
+            }
         }
     }
 
