@@ -9,6 +9,7 @@ import tideline.lab.bench.catchup.WeekendBench;
 import tideline.lab.bench.files.FilesBench;
 import tideline.lab.bench.handshake.RestartsBench;
 import tideline.lab.bench.handshake.VerdictsBench;
+import tideline.lab.bench.interfaces.InterfacesBench;
 import tideline.lab.bench.mirror.PostgresBench;
 import tideline.lab.bench.mirror.SyncBench;
 import tideline.lab.bench.neighbour.TunnelBench;
@@ -49,6 +50,7 @@ import tideline.lab.prepare.HistoryCommand;
             FlappingBench.class,
             LocalWritesBench.class,
             QueriesBench.class,
+            InterfacesBench.class,
             ReclaimBench.class,
             QueueBench.class,
             TarantoolBench.class,

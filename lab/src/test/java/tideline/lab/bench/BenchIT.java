@@ -89,12 +89,25 @@ class BenchIT {
         assertTrue(report.path("verified").asBoolean());
     }
 
+    @Test
+    void everydayCallsAreTimedBesideAnotherDatabase() throws IOException {
+        JsonNode report =
+                run("interfaces", "--records=500", "--seconds=0.02", "--subscribers=3", "--on=TIDELINE,SQLITE");
+
+        assertTrue(report.at("/tideline/write_on_peer_ms").asDouble() > 0);
+        assertTrue(report.at("/sqlite/patch_16_clients_per_s").asDouble() > 0);
+    }
+
     private JsonNode bench(String... args) throws IOException {
         List<String> small = List.of("--assets=10000", "--rate=200", "--dir=" + dir);
+        return run(Stream.concat(Stream.of(args), small.stream()).toArray(String[]::new));
+    }
+
+    private static JsonNode run(String... args) throws IOException {
         StringWriter out = new StringWriter();
         int exitCode = new CommandLine(new BenchCommand())
                 .setOut(new PrintWriter(out, true))
-                .execute(Stream.concat(Stream.of(args), small.stream()).toArray(String[]::new));
+                .execute(args);
 
         assertEquals(0, exitCode, out::toString);
         return new ObjectMapper().readTree(out.toString());

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tideline.lab.bench.harness.AgreementCheck;
+import tideline.lab.bench.harness.BareClient;
 import tideline.lab.bench.harness.BenchClients;
 import tideline.lab.bench.harness.Benchmark;
 import tideline.lab.bench.harness.CatchUpRun;
