@@ -112,13 +112,15 @@ def rotation(trial):
 
 @scenario(seconds=25)
 def silent_and_surplus_connections(trial):
-    depot = trial.fleet.depot("solo").start()
+    depot = trial.fleet.depot("solo")
+    depot.environment = {"TIDELINE_JAVA_OPTS": "-Xmx512m"}
+    depot.start()
     began = time.time()
     silent, slow = socket.create_connection(depot.listen, timeout=30), socket.create_connection(depot.http, timeout=30)
     slow.sendall(b"GET /v1/status HT")
-    feeds = [http.client.HTTPConnection(*depot.http, timeout=30) for _ in range(257)]
+    feeds = [http.client.HTTPConnection(*depot.http, timeout=30) for _ in range(513)]
     answers = [feed.request("GET", "/v1/changes") or feed.getresponse() for feed in feeds]
-    trial.check("bounds", [answer.status for answer in answers] == [200] * 256 + [503], "256 feeds, and then 503")
+    trial.check("bounds", [answer.status for answer in answers] == [200] * 512 + [503], "512 feeds on a small heap, and then 503")
     for what, connection, seconds in ("a silent peer", silent, 15), ("half a head", slow, 20):
         while connection.recv(4096):
             pass
