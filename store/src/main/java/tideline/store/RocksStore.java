@@ -397,7 +397,7 @@ public final class RocksStore implements Store {
         return database.tableChecks(() -> memtables.readDisk(rows -> rows.tableSizes()));
     }
 
-    /** Whether large batches of remote writes have come in the last moments. */
+    @Override
     public boolean isTakingBacklog() {
         return memtables.schedule().isTakingBacklog();
     }

@@ -113,7 +113,7 @@ public final class ParallelScan {
     private void startParts(ScanHelpers helpers, Key ahead) {
         Function<Key, RecordCursor> cursorAfter = key -> helpers.view().after(collection, key);
         Key from = parts.isEmpty() ? readThrough : parts.getLast().last;
-        while (parts.size() < helpers.mostPlaces()
+        while (parts.size() < helpers.mostPlaces().getAsInt()
                 && Key.ORDER.compare(from, last) < 0
                 && helpers.places().availablePermits() > 0) {
             Key until = cutAfter(parts.isEmpty() ? ahead : from);

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +37,7 @@ class ParallelScanTest implements RecordSink {
     private final Semaphore places = new Semaphore(PLACES);
     private final AtomicInteger openCursors = new AtomicInteger();
     private final AtomicInteger cursorsOpened = new AtomicInteger();
+    private IntSupplier mostPlaces = () -> 4;
     private int readAhead;
     private int wanted = Integer.MAX_VALUE;
     private int heapBytesForEach;
@@ -85,6 +87,16 @@ class ParallelScanTest implements RecordSink {
         places.release(PLACES);
 
         assertEquals(range(0, 10_000), read);
+    }
+
+    @Test
+    void noPartIsBegunWhileTheHelpersMustYield() {
+        fill(0, 20_000);
+        mostPlaces = () -> read.size() >= 3_000 && read.size() < 15_000 ? 0 : 4;
+        scan(-1, 20_000, Runnable::run);
+
+        assertEquals(range(0, 20_000), read);
+        assertTrue(readAhead > 5_000 && readAhead < 10_000, "read ahead: " + readAhead);
     }
 
     @Test
@@ -158,7 +170,7 @@ class ParallelScanTest implements RecordSink {
 
     private void scan(int after, int last, Executor threads) {
         var view = new MadeUpView();
-        var helpers = new ScanHelpers(view, threads, places, 4, checkpoint, _ -> {});
+        var helpers = new ScanHelpers(view, threads, places, mostPlaces, checkpoint, _ -> {});
         new ParallelScan(view, helpers, null, key(after), key(last), this).run();
     }
 

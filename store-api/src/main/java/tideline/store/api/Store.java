@@ -101,6 +101,11 @@ public interface Store extends AutoCloseable {
     /** The most that one {@link #apply} should be given, as a sum of {@link Block#rawBytes}. */
     long batchLimitBytes();
 
+    /** Whether large batches of remote writes have come in the last moments. From any thread. */
+    default boolean isTakingBacklog() {
+        return false;
+    }
+
     /** Blocks until {@link #flushed} covers all that was applied before the call. From any thread. */
     void flush();
 

@@ -5,6 +5,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
@@ -22,8 +23,11 @@ final class HelperThreads {
 
     private final Semaphore places = new Semaphore(PLACES);
     private final ThreadPoolExecutor threads;
+    private final BooleanSupplier mustYield;
 
-    HelperThreads() {
+    /** @param mustYield whether other work of low priority needs the cores, as a catch-up does */
+    HelperThreads(BooleanSupplier mustYield) {
+        this.mustYield = mustYield;
         ThreadFactory named = Thread.ofPlatform().daemon().name("scan-", 1).factory();
         ThreadFactory lowered = work -> named.newThread(() -> {
             ThreadPriority.lower();
@@ -38,6 +42,12 @@ final class HelperThreads {
     ScanHelpers lendTo(View view, Runnable checkpoint, LongConsumer foresee) {
         return THREADS < 2 || PLACES < 3
                 ? null
-                : new ScanHelpers(view, threads, places, PLACES * 2 / 3, checkpoint, foresee);
+                : new ScanHelpers(
+                        view,
+                        threads,
+                        places,
+                        () -> mustYield.getAsBoolean() ? 0 : PLACES * 2 / 3,
+                        checkpoint,
+                        foresee);
     }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
@@ -100,11 +101,12 @@ public final class ReadScheduler {
     private final Semaphore slowSlices = new Semaphore(1, true);
 
     private final Semaphore aside = new Semaphore(MAX_ASIDE, true);
-    private final HelperThreads helperThreads = new HelperThreads();
+    private final HelperThreads helperThreads;
     private final Executor threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("read-", 1).factory());
 
-    public ReadScheduler(Supplier<View> views, Supplier<View> lastingViews, SpoolSpace spools) {
+    public ReadScheduler(
+            Supplier<View> views, Supplier<View> lastingViews, BooleanSupplier isTakingBacklog, SpoolSpace spools) {
         int readers = Math.clamp(
                 HeapShare.READERS.bytes() / SHARE_BYTES_PER_READER,
                 1,
@@ -112,6 +114,7 @@ public final class ReadScheduler {
         this.views = views;
         this.lastingViews = lastingViews;
         this.spools = spools;
+        this.helperThreads = new HelperThreads(isTakingBacklog);
         this.buffering = new Semaphore(readers, true);
         this.singleRecords = new Semaphore(Math.ceilDiv(readers, 2), true);
         this.slices = new Semaphore(Math.ceilDiv(readers, 2), true);

@@ -236,7 +236,8 @@ class ReadSchedulerTest implements Handler {
 
     private void start(long diskBytes) throws IOException {
         var spools = Spaces.of(folder, 1 << 20, diskBytes);
-        scheduler = new ReadScheduler(() -> new Endless(ordinaryViews), () -> new Endless(lastingViews), spools);
+        scheduler = new ReadScheduler(
+                () -> new Endless(ordinaryViews), () -> new Endless(lastingViews), () -> false, spools);
         port = sockets.bind(TestServer.ANY_PORT, new HttpService(this, 1_000, new BodyBudget(spools, 1))::serve);
         port.config().setAutoRead(true);
     }

@@ -79,7 +79,7 @@ class PendingQueryTest implements Handler {
     private void prepare(String members) throws IOException {
         text = "{\"collection\":\"c\"," + members + "}";
         var spools = Spaces.of(folder, 1 << 20, 0);
-        scheduler = new ReadScheduler(() -> null, () -> null, spools);
+        scheduler = new ReadScheduler(() -> null, () -> null, () -> false, spools);
         Channel port = sockets.bind(TestServer.ANY_PORT, new HttpService(this, 1, new BodyBudget(spools, 1))::serve);
         port.config().setAutoRead(true);
         try (var client = new Socket()) {
