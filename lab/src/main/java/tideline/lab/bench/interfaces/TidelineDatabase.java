@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import tideline.client.Endpoint;
 import tideline.client.Json;
 import tideline.client.Records;
@@ -143,9 +144,11 @@ final class TidelineDatabase implements Database {
         fleet.startAll();
         try (var writer = new HttpSession(train.spec().http(), false)) {
             writer.call("GET", "/v1/collections?wait_for=current&timeout=60s", "");
-            for (String name : List.of("cold_write_on_peer_ms", "write_on_peer_ms")) {
-                timer.latency(name, timer.probes(), () -> writer.call("PUT", PROBE + "?wait_for=peer", "{}"));
+            Callable<String> write = () -> writer.call("PUT", PROBE + "?wait_for=peer", "{}");
+            for (int warmUp = 0; warmUp < 10 * timer.probes(); warmUp++) {
+                write.call();
             }
+            timer.latency("write_on_peer_ms", timer.probes(), write);
             String tag = train.api().call("GET", PROBE, "").path("tag").asText();
             CallTimer.require(
                     tag,
