@@ -12,6 +12,7 @@ from strict_scopes import ranges_in
 
 FIELDS = "abc"
 QUERY = dict(selector={"a": {"$gte": 0}}, sort=["a"], limit=1000)
+BACKWARDS = dict(selector={}, sort=[{"_id": "desc"}], limit=1000)
 
 
 def parse(text):
@@ -180,8 +181,10 @@ class Clients:
             self.call("conflicts", node, "GET", narrowed(node, "/v1/conflicts?limit=1000"))
         elif x < 0.85 and self.tags:
             self.get(node, c, id, wait_for=r.choice(self.tags[-300:]), timeout="100ms")
-        elif x < 0.92:
+        elif x < 0.89:
             self.scan(node, c)
+        elif x < 0.92:
+            self.call("scan", node, "POST", narrowed(node, "/v1/query"), BACKWARDS | dict(collection=c), c=c, backwards=True)
         elif x < 0.995:
             self.call("query", node, "POST", narrowed(node, "/v1/query"), QUERY | dict(collection=c), c=c)
         else:

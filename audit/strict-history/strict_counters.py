@@ -90,7 +90,7 @@ class CounterRules:
     def add(self, line, saves, tries):
         writes = list(saves)
         if {e["disk"] for e in tries} != {e["disk"] for e in tries if is_saved(e)}:
-            writes.append(self.m.note_blindness(Write(line, tries[0]["node"], None, tries[0]["t0"]), tries))
+            writes.append(self.m.note_reach(Write(line, tries[0]["node"], None, tries[0]["t0"]), tries))
         if "removes" in line:
             self.removers[line["id"], *line["removes"]] += writes
         else:

@@ -6,6 +6,7 @@ from collections import Counter
 
 from strict_counters import CounterRules
 from strict_files import FileRules
+from strict_replaces import check_tags
 from strict_replay import *
 from strict_scopes import ScopeRules, key_of
 
@@ -28,6 +29,7 @@ class Judge:
         self.check_rests()
         self.scopes.check()
         FileRules(self).check()
+        check_tags(self)
 
     def must(self, rule, holds, *why):
         self.counts[rule] += 1
@@ -51,8 +53,9 @@ class Judge:
     def may_lack_its_record(self, e):
         """Whether a write gets a 503 that docs/disk-faults.md or docs/scopes.md allows. Any other is saved, blind if need be."""
         kept = [line for line in e["lines"] if line["merge"] == "keep"]
-        is_refilled_outside = e["status"] == 503 and self.model.is_refilling(e) and self.model.was_damaged(e) and any(not includes(e["scope"], key_of(line)) for line in kept)
-        return "cond" in e and self.may_lack_data(e) or kept and self.may_meet_a_bad_block(e) or is_refilled_outside
+        is_refilling = self.may_be_restoring(e) and self.model.was_damaged(e, "log", "store")
+        is_refilled_outside = is_refilling and any(not includes(e["scope"], key_of(line)) for line in kept)
+        return "cond" in e and self.may_lack_data(e) or "replaces" in e and is_refilling or kept and self.may_meet_a_bad_block(e) or is_refilled_outside
 
     def may_lack_key(self, e):
         """Whether a replaced disk refuses a key that does not name it, and vouches for no time in which the old disk could answer."""
@@ -84,7 +87,7 @@ class Judge:
                 self.must("D20 no 404 while restoring", e["state"] != "restoring", *where(e))
             if e["status"] == 200:
                 keys = [(r["body"].get("a", -1), key) if e["kind"] == "query" else key for key, r in records(e)]
-                self.must("D16 records are in order", keys == sorted(set(keys)), *where(e))
+                self.must("D16 records are in order", keys == sorted(set(keys), reverse="backwards" in e), *where(e))
                 for f, n in (pair for pairs in e["seen"].values() for pair in pairs):
                     if n not in self.model.doubtful and self.model.numbered.get(n):
                         self.check_value(e, self.model.numbered[n][0], f)

@@ -9,7 +9,7 @@ from collections import defaultdict
 from functools import cache
 
 from strict_rescopes import Rescopes
-from strict_scopes import includes
+from strict_scopes import includes, key_of
 
 NEVER = float("inf")
 STAMP_SLACK = 1  # seconds within which stamps follow real time, as long as no wall clock is wrong
@@ -62,7 +62,8 @@ class Write:
     """It was saved, if at all, between t0 and t1. One that nobody has shown has no tag."""
     tag = clock = None
     tick, past, cond, resolves = NEVER, {}, None, None
-    is_blind = may_be_blind = False
+    replaces = None  # the only tags whose values it may remove
+    is_blind = may_be_blind = may_name_tags = False
 
     def __init__(self, line, node, disk=None, t0=0, t1=NEVER):
         self.line, self.node, self.disk, self.t0, self.t1, self.n = line, node, disk, t0, t1, number(line)
@@ -99,6 +100,8 @@ class Model:
             polls.sort(key=lambda p: p[0])
         self.asked = {number(line): (line, tries) for tries in self.requests.values() for line in tries[0]["lines"] if number(line)}
 
+        self.unanswered_replacers = {(e["node"], key_of(e["lines"][0])) for tries in self.requests.values() for e in tries
+                                     if "replaces" in e and not any(map(is_saved, tries))}
         self.tagged, self.numbered = {}, defaultdict(list)
         self.born = {}  # by clock: when it was first seen
         self.place = defaultdict(lambda: [{}])  # by disk: each write's position in the feed, for each store that it has filled
@@ -138,17 +141,20 @@ class Model:
             if tries := [e for e in tries or self.asked.get(w.n, (None, ()))[1] if e["t0"] < t]:
                 w.t0, w.cond, w.resolves = min(e["t0"] for e in tries), tries[0].get("cond"), tries[0].get("resolves")
                 w.disk = disk_of(tries[0]) if tries[0]["disk"] == tries[-1]["disk"] else None
-            self.note_blindness(w, tries)
+            self.note_reach(w, tries)
             if w.n:
                 self.numbered[w.n].append(w)
         w.t1, self.born[w.clock] = min(w.t1, t), min(self.born.get(w.clock, t), t)
         return w
 
-    def note_blindness(self, w, tries):
+    def note_reach(self, w, tries):
+        """A delete that only a feed has shown has no tries."""
         if not tries:
+            w.may_name_tags = (w.node, w.key) in self.unanswered_replacers
             inside = [includes(scope, w.key) for scope in self.scopes[w.node]]
             w.is_blind, w.may_be_blind = not any(inside), not all(inside)
             return w
+        w.replaces = tries[0].get("replaces")
         said_inside = len(tries) == 1 and is_saved(tries[0]) and not tries[0]["outside"]
         w.is_blind = all(not includes(e["scope"], w.key) or self.rescopes.surely_awaits(e, w.key) for e in tries)
         w.may_be_blind = w.is_blind or not said_inside and any(not includes(e["scope"], w.key) or self.rescopes.may_await(e, w.key) for e in tries)
@@ -181,7 +187,7 @@ class Model:
         for tries in self.requests.values():
             disks = {e["disk"] for e in tries}
             if disks != {e["disk"] for e in tries if is_saved(e)}:
-                yield from (self.note_blindness(Write(line, tries[0]["node"], None, tries[0]["t0"]), tries) for line in tries[0]["lines"]
+                yield from (self.note_reach(Write(line, tries[0]["node"], None, tries[0]["t0"]), tries) for line in tries[0]["lines"]
                             if len(self.numbered.get(number(line), ())) < len(disks))
 
     def may_cover(self, heads, clock, tick):
@@ -236,6 +242,8 @@ class Model:
         """A `keep` value replaces only the value in the body, and those that it resolves. A condition says which values were there."""
         if not self.may_reach(x, v, f):
             return False
+        if x.replaces is not None:
+            return v.tag in x.replaces
         if x.latest or x.may_be_blind or x.resolves == v.tag:
             return True
         if x.cond is not None:
@@ -251,8 +259,10 @@ class Model:
 
     def removes(self, x, v, f):
         """For an x that follows v: true only if it surely removed the value. A conflict stays, even if x's own replica wrote it."""
-        if not x.touches(f):
+        if not x.touches(f) or x.may_name_tags:
             return False
+        if x.replaces is not None:
+            return v.tag in x.replaces
         if x.may_be_blind:
             return self.outranks(x, v) if x.latest else x.is_blind and x.clock == v.clock and f in x.fields
         if x.latest or f not in x.fields or x.resolves == v.tag or x.cond and x.cond["body"].get(f) == v.n:

@@ -9,6 +9,7 @@ from strict_clients import Clients
 from strict_counters import CounterClients
 from strict_faults import FAULT_SETS, NEED_ROOT, Faults
 from strict_files import GRACE, FileClients
+from strict_replaces import ReplacingClients
 from strict_scopes import SCOPES
 
 D, T = "depot-{}".format, "train-{}".format
@@ -19,6 +20,7 @@ LAYOUTS = {  # each replica, and those that it dials
     "mesh": {D(1): [], D(2): [D(1)], D(3): [D(1), D(2)], T(1): [D(1), D(2), D(3)], T(2): [D(3), D(1)]},
     "yard": {D(1): [], D(2): [D(1)], T(1): [D(1), T(2)], T(2): [D(2), T(3)], T(3): [D(1), D(2), T(1)]},
 }
+MORE_CLIENTS = dict(counters=CounterClients, files=FileClients, replaces=ReplacingClients)
 JAVA_OPTIONS = "-Xmx400m -XX:TieredStopAtLevel=1"
 DISK_MIB = 400
 BALLAST_MBIT = 24
@@ -65,7 +67,7 @@ class Rig:
     def __init__(self, fleet, options):
         self.fleet, self.nodes, self.options, self.random = fleet, fleet.replicas, options, random.Random(options.seed)
         self.clients = Clients(fleet, options.seed)
-        self.clients.more = [kind(self.clients) for name, kind in dict(counters=CounterClients, files=FileClients).items() if name in options.features]
+        self.clients.more = [kind(self.clients) for name, kind in MORE_CLIENTS.items() if name in options.features]
         self.faults = Faults(fleet, self.clients.note, BALLAST_MBIT * options.ballast)
         self.serve, fleet.processes.serve = fleet.processes.serve, self.launch
         if options.tls:

@@ -40,9 +40,13 @@ def key_of(line):
     return line["collection"], line["id"]
 
 
+def reads_first(e):
+    return "cond" in e or "replaces" in e
+
+
 def needs_record(e, line):
     removes = line["op"] == "delete" or None in line.get("body", {}).values()
-    return "cond" in e or "is_upload" in e or line["op"] == "update" or removes and line["merge"] == "keep"
+    return "cond" in e or bool(e.get("replaces")) or "is_upload" in e or line["op"] == "update" or removes and line["merge"] == "keep"
 
 
 def is_beyond(e, scope):
@@ -65,7 +69,7 @@ class ScopeRules:
         if e["kind"] == "write":
             awaited = [line for line in e["lines"] if self.changes.may_await(e, key_of(line))]
             unkept = awaited + [line for line in e["lines"] if not includes(e["scope"], key_of(line))]
-            return any(needs_record(e, line) for line in awaited) or is_restoring and ("cond" in e or any(line["merge"] == "keep" for line in unkept))
+            return any(needs_record(e, line) for line in awaited) or is_restoring and (reads_first(e) or any(line["merge"] == "keep" for line in unkept))
         return is_restoring or (self.changes.may_await(e, (e["c"], e["id"])) if "id" in e else self.changes.may_await_any(e, e.get("c")))
 
     def excuses(self, e):

@@ -307,6 +307,30 @@ def show_an_increment_as_a_conflict(h):
     change_after_the_end(h, dict(removes=["c0", "*"]), dict(removes=["c0", "*"]), dict(body={"c0": 0}, conflicts={"c0": [dict(value=4, tag="x:0:1")]}))
 
 
+# Writes with `replaces`
+
+def replace_at_the_end(h, is_named, is_left):
+    depot, after = finals(h)[0], Epilogue(h)
+    old, new = made_up((depot, 1), (depot, 2))
+    after.patch(depot, old)
+    after.patch(depot, new)
+    h[-1]["replaces"] = [old["tag"]] * is_named
+    after.get(depot, body={"a": new["value"]}, conflicts={"a": [old]} if is_left else {})
+
+
+def replace_an_unnamed_value(h):
+    replace_at_the_end(h, is_named=False, is_left=False)
+
+
+def spare_a_named_value(h):
+    replace_at_the_end(h, is_named=True, is_left=True)
+
+
+def leave_out_a_tag(h):
+    e = next(e for e in answered(h, "get") if "tags=true" in e["url"] and e["got"]["conflicts"])
+    e["got"]["tags"].remove(next(iter(e["got"]["conflicts"].values()))[0]["tag"])
+
+
 # Files
 
 def serve_a_wrong_byte(h):
@@ -351,6 +375,7 @@ FEATURES_SPOILERS = {
         lose_an_increment: "counts until", count_twice: "counts once", pull_a_later_addition: "counts until",
         survive_a_reset: "cancelled change is gone", survive_a_pull: "cancelled change is gone", show_an_increment_as_a_conflict: "do not conflict",
     },
+    "replaces": {replace_an_unnamed_value: "shown stays", spare_a_named_value: "is gone", leave_out_a_tag: "tags lists"},
     "files": {
         serve_a_wrong_byte: "wrong byte", serve_a_cut_upload: "neither cut", lose_every_file: "file is kept",
         reclaim_too_early: "file is served", give_up_at_once: "file is served",
