@@ -15,6 +15,10 @@ def schema(level):
     return {"schema": {"type": "object", "required": ["level"], "properties": {"level": {"type": "integer", "minimum": level}}}}
 
 
+def is_outside(node, id):
+    return bool(node.scope) and id[0] > "4"
+
+
 def history_path(id, **query):
     return f"{path('traced', id)}/history?{urllib.parse.urlencode(query)}"
 
@@ -63,17 +67,15 @@ class RuleClients:
         if self.run.writing:
             id, n, method = str(int(now() * 2) - r.choice([0, 0, 0, 1, 20])), next(self.run.ids), r.choice(["PUT"] * 4 + ["PATCH", "DELETE", "POST"])
             body = dict(DELETE=None, POST={"$set": {"n": n}}).get(method, {"n": n})
-            self.write("sign", r, node, method, path("signed", id, merge="keep" if method == "POST" else r.choice(["keep", "latest"])), body, id=id, n=n, method=method)
+            self.write("sign", r, node, method, path("signed", id, merge="keep" if method == "POST" else r.choice(["keep", "latest"])), body, id=id, n=n, verb=method)
         return r.random() * 0.4
 
     def trace(self, r, node):
         if self.run.writing:
             id, n, op = str(int(TRACED * r.random() ** 2)), next(self.run.ids), r.choice(["put", "patch", "patch", "update", "delete"])
-            is_outside = bool(node.scope) and id[0] > "4"
-            if not is_outside or op in ("put", "patch"):
-                body = dict(delete=None, update={"$inc": {"sum": n}}).get(op, {"n": n})
-                url = path("traced", id, merge="keep" if op == "update" else r.choice(["keep", "keep", "latest"]))
-                self.write("trace", r, node, "POST" if op == "update" else op.upper(), url, body, id=id, op=op, sent=body)
+            body = dict(delete=None, update={"$inc": {"sum": n}}).get(op, {"n": n})
+            url = path("traced", id, merge="keep" if op == "update" else r.choice(["keep", "keep", "latest"]))
+            self.write("trace", r, node, "POST" if op == "update" else op.upper(), url, body, id=id, op=op, sent=body, is_outside=is_outside(node, id))
         return r.random() * 0.2
 
     def inquire(self, r, node):
@@ -91,7 +93,7 @@ class RuleClients:
         if isinstance(answer, Answer) and disk == node.disk:
             tags = [shown["tag"], *(c["tag"] for cs in shown["conflicts"].values() for c in cs)] if isinstance(shown, dict) else []
             self.run.note("history", node, t0=t0, disk=disk, id=id, status=answer.status, state=answer.headers["Tideline-State"], writes=writes, shown=tags,
-                          is_paged="after" in query, is_outside=bool(node.scope) and id[0] > "4", **more)
+                          is_paged="after" in query, is_outside=is_outside(node, id), **more)
 
     def rest(self, export):
         run = self.run
@@ -112,11 +114,13 @@ class CollectionRules:
         self.traces = defaultdict(list)
         for e in self.of["trace"]:
             self.traces[e["id"]].append(e)
-            self.must("B14 a write is taken", e["status"] in (0, 200) or self.may_refuse(e), e)
+            due = 421 if e["is_outside"] and e["op"] != "put" else 200
+            self.must("B14 D93 a write is taken, unless it needs an outside record", e["status"] in (0, due) or self.may_refuse(e) or due == 421 and self.may_lack_rules(e), e)
         self.check_histories()
 
     def may_refuse(self, e):
-        return e["user"] and self.judge.is_restoring(e) or self.judge.lacks_room(e)
+        must_check_record = e["kind"] == "grade" or e["kind"] == "sign" and e["verb"] != "PUT"
+        return (e["user"] or must_check_record) and self.judge.is_restoring(e) or self.judge.lacks_room(e)
 
     @staticmethod
     def may_lack_rules(e):
@@ -140,20 +144,19 @@ class CollectionRules:
     def check_append_only(self):
         signs = [e for e in self.of["sign"] if e["status"] and not self.may_refuse(e)]
         made, tried = defaultdict(list), defaultdict(list)
-        for e in (e for e in self.of["sign"] if e["status"] in (0, 200) and e["method"] != "DELETE"):
+        for e in (e for e in self.of["sign"] if e["status"] in (0, 200) and e["verb"] != "DELETE"):
             tried[e["id"]].append(e)
             made[e["id"]] += [e] * (e["status"] == 200)
         unruled = {e["id"] for e in self.of["sign"] if e["status"] in (0, 200) and self.may_lack_rules(e)}
-        hidden = {e["id"] for e in self.of["sign"] if e["status"] in (0, 200) and e["method"] == "DELETE" and "latest" in e["url"]}
         for e in (e for e in signs if e["id"] not in unruled):
             if e["status"] == 200:
-                earlier = [x for x in made[e["id"]] if x is not e and (x["node"], x["disk"]) == (e["node"], e["disk"]) and (x["t1"] < e["t0"] or e["method"] != "DELETE")]
-                self.must("D108 a record is written once at a replica", not earlier, e, earlier[:1], e["id"] in hidden)
+                earlier = [x for x in made[e["id"]] if x is not e and (x["node"], x["disk"]) == (e["node"], e["disk"]) and (x["t1"] < e["t0"] or e["verb"] != "DELETE")]
+                self.must("D108 a record is written once at a replica", not earlier, e, earlier[:1])
             else:
                 self.must("D108 only a record that exists gets 409", e["status"] == 409 and any(x["t0"] < e["t1"] for x in tried[e["id"]] if x is not e), e)
         for rest in self.of["rules-rest"]:
             lost = {id for id, es in made.items() if any(e.get("lasted") and e["t1"] < rest["t1"] for e in es)} - unruled - set(rest["ids"]["signed"])
-            self.must("D108 an append-only record stays", not lost, lost, lost - hidden)
+            self.must("D108 an append-only record stays", not lost, lost)
 
     def check_histories(self):
         at_rest, given = {}, {}
