@@ -384,13 +384,17 @@ FEATURES_SPOILERS = {
 
 
 def spoil(text, features):
+    return catches(Judge, text, SPOILERS | {spoiler: rule for name in features for spoiler, rule in FEATURES_SPOILERS[name].items()})
+
+
+def catches(judge, text, spoilers):
     """Returns whether the judge caught every falsification."""
-    if broken := list(Judge(json.loads(text)).broken):
+    if broken := list(judge(json.loads(text)).broken):
         raise ValueError(f"the record is not clean: {broken}")
-    missed, spoilers = [], SPOILERS | {spoiler: rule for name in features for spoiler, rule in FEATURES_SPOILERS[name].items()}
+    missed = []
     for spoiler, rule in spoilers.items():
         spoiler(h := json.loads(text))
-        caught = list(Judge(h).broken)
+        caught = list(judge(h).broken)
         print(spoiler.__name__, caught, flush=True)
         if rule not in str(caught) if rule else caught:
             missed.append(spoiler.__name__)
