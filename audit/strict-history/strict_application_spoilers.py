@@ -1,4 +1,4 @@
-"""Falsifies a clean record of `applications --rules`, as strict_spoilers.py does those of `run`."""
+"""Falsifies a clean record of `applications --rules --tablets`, as strict_spoilers.py does those of `run`."""
 
 
 def first(h, kind, status, test=lambda e: True):
@@ -55,6 +55,30 @@ def give_the_newest_first(h):
         writes.reverse()
 
 
+def exported(h, collection):
+    return [r for r in next(e for e in h if e["kind"] == "tablets-rest")["export"] if r["collection"] == collection]
+
+
+def apply_an_edit_twice(h):
+    exported(h, "tallies")[0]["body"]["sum"] += 1
+
+
+def lose_edits(h):
+    for r in exported(h, "tallies"):
+        r["body"]["sum"] = 0
+
+
+def settle_a_clash_unseen(h):
+    for r in exported(h, "reports"):
+        r["conflicts"] = {}
+
+
+def keep_an_edit_queued(h):
+    edit = dict(state="saved", writes=[dict(collection="edits", id=next(e["mark"] for e in h if e["kind"] == "tablet-count"))])
+    next(e for e in h if e["kind"] == "tablets-rest")["tablets"][0]["queue"].append(edit)
+
+
+TABLETS_SPOILERS = {apply_an_edit_twice: "applied once", lose_edits: "applied once", settle_a_clash_unseen: "its user saw", keep_an_edit_queued: "stays queued"}
 RULES_SPOILERS = {
     take_an_invalid_record: "schema is kept", refuse_a_valid_record: "schema is kept", save_half_a_batch: "saves nothing",
     change_rules_at_a_train: "only a depot", overwrite_a_signed_record: "written once", lose_a_signed_record: "record stays",
