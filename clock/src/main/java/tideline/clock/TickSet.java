@@ -58,6 +58,10 @@ public final class TickSet {
         if (firstTick > lastTick) {
             return;
         }
+        if (isBeyondAll(clock, firstTick)) {
+            lastTicks.put(new Tag(clock, firstTick), lastTick);
+            return;
+        }
         Map.Entry<Tag, Long> touching = spanWith(clock, firstTick - 1);
         long first = touching == null ? firstTick : touching.getKey().tick();
         Map<Tag, Long> joined = lastTicks.subMap(new Tag(clock, first), true, new Tag(clock, lastTick + 1), true);
@@ -91,12 +95,16 @@ public final class TickSet {
     }
 
     public TickSet minus(CausalContext held) {
-        TickSet rest = copy();
-        rest.remove(held);
+        var rest = new TickSet();
+        lastTicks.forEach((first, lastTick) ->
+                rest.add(first.clock(), Math.max(first.tick(), held.tickOf(first.clock()) + 1), lastTick));
         return rest;
     }
 
     public TickSet minus(TickSet other) {
+        if (other.isEmpty()) {
+            return copy();
+        }
         var rest = new TickSet();
         for (Span span : spans()) {
             for (long tick = span.firstTick; tick <= span.lastTick; ) {
@@ -120,7 +128,7 @@ public final class TickSet {
     }
 
     public TickSet within(TickSet other) {
-        return minus(minus(other));
+        return other.lastTicks.size() < lastTicks.size() ? other.within(this) : minus(minus(other));
     }
 
     /** The first of some ticks that is in the set, or 0 if none is. */
@@ -203,6 +211,13 @@ public final class TickSet {
                 .map(span -> span.first() + ".." + span.lastTick)
                 .toList()
                 .toString();
+    }
+
+    /** Whether a span from this tick would be the last, and touch no other. Most sets are built in that order. */
+    private boolean isBeyondAll(long clock, long firstTick) {
+        Map.Entry<Tag, Long> last = lastTicks.lastEntry();
+        return last == null
+                || new Tag(last.getKey().clock(), last.getValue() + 1).compareTo(new Tag(clock, firstTick)) < 0;
     }
 
     private Map.@Nullable Entry<Tag, Long> spanWith(long clock, long tick) {

@@ -168,6 +168,9 @@ public final class Confirmations {
 
     /** Those of the writes that are unsettled, and that no linked depot has said that it keeps. */
     public TickSet keptOnlyHere(TickSet writes) {
+        if (writes.isEmpty()) {
+            return new TickSet();
+        }
         return keptByDepot.values().stream().reduce(writes.within(unsettled.all()), TickSet::minus);
     }
 

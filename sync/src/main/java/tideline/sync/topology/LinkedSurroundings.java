@@ -2,7 +2,6 @@ package tideline.sync.topology;
 
 import java.util.List;
 import java.util.Set;
-import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
@@ -79,12 +78,12 @@ record LinkedSurroundings(
 
     /** Depots send each other their maps all the time. Between a depot and a train, it is the stream that tells. */
     Handover.Elsewhere heldBy(List<Session> keepers) {
-        CausalContext held = env.causalContext(ClockMap.EMPTY);
-        keepers.stream()
+        ClockMap held = keepers.stream()
                 .filter(Session::isDepot)
-                .forEach(depot -> held.add(depot.heard().announcement().newest()));
+                .map(depot -> depot.heard().announcement().newest())
+                .reduce(ClockMap.EMPTY, ClockMap::union);
         return new Handover.Elsewhere(
-                held,
+                env.causalContext(held),
                 keepers.stream()
                         .mapToLong(session -> session.outbound().confirmedThrough())
                         .max()

@@ -6,15 +6,17 @@ import tideline.lab.measure.FixedRateCalls;
 /** Times how long a write to one replica takes to be readable at another. */
 public final class LagProbe {
     private static final double PER_SECOND = 13;
+    private static final String RECORD = "/v1/records/probes/lag";
 
     private LagProbe() {}
 
     public static FixedRateCalls start(Api from, Api to) {
         return new FixedRateCalls(PER_SECOND, () -> () -> {
-            String tag = from.call("PUT", "/v1/records/probes/lag?merge=latest", "{}")
+            String tag = from.call("PUT", RECORD + "?merge=latest", "{}")
                     .path("tag")
                     .asText();
-            AgreementCheck.awaitReadable(to, tag);
+            // Not the map, as other waits ask for: writing out 2,400 tags so often would be a quarter of a train's work.
+            to.call("GET", RECORD + "?timeout=60s&wait_for=" + tag, "");
         });
     }
 }
