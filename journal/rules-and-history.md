@@ -11,7 +11,7 @@ In a trial application, `severity:"banana"` was saved, anybody could delete a si
 | Where rules live | One record for each collection, among [the users' records](users.md). It inherits their five guards against a stolen train, their place in every scope, and the refusal of old replicas. | A collection of their own would need each of those again. |
 | Where a write is checked | On the request's thread, while it has the turn of its records. | On the commit lane, one slow schema would hold up every write. With no turns, two decrements could each pass `minimum: 0`. The price is that one record with a schema takes one write for each fsync. |
 | The record as a write would leave it | The edit is tried on a copy, by the code that makes and merges writes. | Laying a patch over the body would be cheaper, but is wrong for counters, sets and `replaces`, where a removal can uncover a conflicting value. A plain put needs no copy. |
-| An append-only record that has not arrived yet | A write that finds no record is saved as `keep`, and replaces nothing. | A condition that the record is absent protects only this replica's copy. A `latest` delete in a tunnel would still hide the signed record everywhere. |
+| An append-only record that has not arrived yet | A write that finds no record is saved as `keep`, and replaces nothing. | A condition that the record is absent protects only this replica's copy. A `latest` delete in a tunnel would still hide the signed record everywhere. We first saved such a delete as one that removes nothing, but the history then showed a delete of a record that stood, so every delete is refused. |
 | Bounding a schema | networknt's validator with no loader, RE2's patterns, and a look at the time at each keyword. A check that passes 20 ms starts again on its own thread, with 3 s of processor time. | Counting steps misses that one `enum` may hash a megabyte. Wall time alone would refuse valid writes on a busy machine, and a tablet would set them aside. |
 
 Fifty definitions that each refer twice to the next take 2^50 steps with no pattern at all, and `multipleOf` divides 1e999999999 within one keyword. `RulesTest` has both.

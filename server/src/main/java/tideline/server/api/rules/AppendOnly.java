@@ -35,6 +35,13 @@ final class AppendOnly {
      * @param isAsStored whether no earlier edit of the request has changed the record
      */
     static Edit admit(Edit edit, @Nullable Merged record, boolean isAsStored) {
+        if (edit.op() == Op.DELETE) {
+            // Also if the record has yet to arrive, or its history would show a delete that did nothing.
+            throw new Problem(
+                    409,
+                    "Nothing was saved, because " + RuleCheck.quote(edit.key())
+                            + " is in an append-only collection, which takes no deletes.");
+        }
         if (record == null) {
             return keeping(edit, List.of(), edit.precondition()).replacing(Set.of());
         }

@@ -77,7 +77,7 @@ final class CompiledSchema {
             var compiled = new CompiledSchema(json);
             var _ = compiled.faultIn(List.of(), new CheckTime()::requireLeft);
         } catch (SchemaException | IllegalArgumentException | LimitExceededException e) {
-            throw Problem.badRequest("The schema cannot be used: " + shortened(String.valueOf(e.getMessage())));
+            throw Problem.badRequest("The schema cannot be used: " + reasonFor(e));
         } catch (StackOverflowError _) {
             throw Problem.badRequest("The schema cannot be used, because its references are nested too deeply.");
         }
@@ -102,7 +102,7 @@ final class CompiledSchema {
             return errors.isEmpty() ? null : describe(errors.getFirst());
         } catch (SchemaException e) {
             // The library follows some references only when a record first leads to them.
-            return "the schema itself is faulty: " + shortened(String.valueOf(e.getMessage()));
+            return "the schema itself is faulty: " + reasonFor(e);
         }
     }
 
@@ -130,6 +130,13 @@ final class CompiledSchema {
                         place.isEmpty() ? "the whole" : "the field " + Problem.quote(place.substring(1)),
                         error.getKeyword(),
                         shortened(error.getMessage()));
+    }
+
+    /** The library wraps a faulty pattern's exception in one whose message starts with the name of a class. */
+    private static String reasonFor(Throwable failure) {
+        return failure.getCause() instanceof Throwable cause
+                ? reasonFor(cause)
+                : shortened(String.valueOf(failure.getMessage()));
     }
 
     private static String shortened(String message) {

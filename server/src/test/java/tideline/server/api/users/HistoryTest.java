@@ -148,7 +148,7 @@ class HistoryTest {
             depot.at(train).put(DEFECT + "?merge=latest", "{'by':'train'}").expect(200);
             depot.at(train)
                     .call("DELETE", "/v1/records/inspections/1?merge=latest", "")
-                    .expect(200);
+                    .expect(409);
             last = depot.at(train)
                     .put("/v1/records/inspections/1?merge=latest", "{'other':1}")
                     .tag();

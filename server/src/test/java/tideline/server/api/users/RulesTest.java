@@ -1,6 +1,7 @@
 package tideline.server.api.users;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
@@ -147,7 +148,7 @@ class RulesTest {
                 "{'schema':{'multipleOf':1e-999999999}}"
             })
     void faultyRulesAreRefusedAndChangeNothing(String rules) throws Exception {
-        setRules(rules).expect(400);
+        assertFalse(setRules(rules).expect(400).text().contains("Exception"));
         assertEquals(
                 "{\"append_only\":false,\"history\":false}",
                 depot.get("/v1/collections/" + collection).json().toString());
