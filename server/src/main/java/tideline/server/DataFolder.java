@@ -142,8 +142,8 @@ public final class DataFolder implements Closeable {
     }
 
     /** False for the folder of a release that has no outbox. */
-    public boolean hasLatestFormat() {
-        return Objects.requireNonNull(identity).upgraded().equals(identity);
+    public boolean mustHaveOutbox() {
+        return Objects.requireNonNull(identity).hasOutbox();
     }
 
     /** Shuts out earlier releases, once the folder has been migrated. Returns false if there is no room to. */

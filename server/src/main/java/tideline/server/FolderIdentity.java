@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
@@ -22,10 +23,12 @@ record FolderIdentity(String text) {
     static final String COPY = "replica.copy";
 
     /** Rises with any format inside the folder, or an older block would be taken for damage and set aside. */
-    private static final String FORMAT = "3";
+    private static final String FORMAT = "4";
 
     /** Of the releases that had no outbox. */
-    private static final String EARLIER_FORMAT = "2";
+    private static final String WITHOUT_OUTBOX = "2";
+
+    private static final List<String> KNOWN_FORMATS = List.of(WITHOUT_OUTBOX, "3", FORMAT);
 
     /** A line that folders lack if they were made by a release that never reclaimed. */
     private static final String RECLAIMS = "reclaims=true";
@@ -52,7 +55,7 @@ record FolderIdentity(String text) {
         }
         if (!found.isKnown()) {
             throw new StartupException("the data folder " + folder + " has the unknown format version " + found.format()
-                    + "; this release reads versions " + EARLIER_FORMAT + " and " + FORMAT
+                    + "; this release reads versions " + WITHOUT_OUTBOX + " to " + FORMAT
                     + ", so run the release that wrote it");
         }
         return found;
@@ -70,6 +73,10 @@ record FolderIdentity(String text) {
     /** The same, in today's format, which earlier releases refuse. */
     FolderIdentity upgraded() {
         return new FolderIdentity(text.replaceFirst("(?m)^[ \\t]*format\\b.*$", "format=" + FORMAT));
+    }
+
+    boolean hasOutbox() {
+        return !format().equals(WITHOUT_OUTBOX);
     }
 
     boolean reclaimsByDefault() {
@@ -90,7 +97,7 @@ record FolderIdentity(String text) {
     }
 
     private boolean isKnown() {
-        return format().equals(FORMAT) || format().equals(EARLIER_FORMAT);
+        return KNOWN_FORMATS.contains(format());
     }
 
     private String format() {

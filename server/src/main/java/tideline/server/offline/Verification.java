@@ -105,7 +105,7 @@ public record Verification(long loggedWrites, long storedRecords, long files, Sc
     }
 
     private static void inspectOutbox(DataFolder folder, Lineage lineage, List<String> problems) {
-        boolean isDue = folder.hasLatestFormat() || !Files.notExists(folder.outbox());
+        boolean isDue = folder.mustHaveOutbox() || !Files.notExists(folder.outbox());
         if (!isDue || !isThere(folder.outbox(), problems)) {
             return;
         }

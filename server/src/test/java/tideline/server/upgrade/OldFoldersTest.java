@@ -73,7 +73,7 @@ class OldFoldersTest {
                     train.storage().log().extent().newest(),
                     train.storage().outbox().shown());
             assertTrue(
-                    release.text("snapshot/train-1/replica.properties").lines().anyMatch("format=3"::equals));
+                    release.text("snapshot/train-1/replica.properties").lines().anyMatch("format=4"::equals));
         }
     }
 
