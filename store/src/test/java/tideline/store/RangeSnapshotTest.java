@@ -1,5 +1,6 @@
 package tideline.store;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -85,6 +86,24 @@ class RangeSnapshotTest {
         }
         assertTrue(legs > 2);
         assertTrainHasItsScope();
+    }
+
+    @Test
+    void pagesThatAreCutAheadGiveTheSameChunks() {
+        try (PreparedSnapshot prepared =
+                depot.replica.store.preparedSnapshot(ClockMap.EMPTY, FIRST_KEY, SCOPE.stored())) {
+            List<SnapshotChunk> plain = TestDepot.chunksOf(prepared);
+            List<Runnable> first = prepared.workAfter(0, 2);
+            assertEquals(2, first.size());
+            assertEquals(List.of(), prepared.workAfter(0, 2));
+            first.getFirst().run();
+
+            for (int number = 0; number < plain.size(); number++) {
+                prepared.workAfter(number, 2).forEach(Runnable::run);
+                assertArrayEquals(
+                        plain.get(number).bytes(), prepared.read(number).bytes());
+            }
+        }
     }
 
     @Test

@@ -10,6 +10,9 @@ import tideline.sync.host.Lane;
 
 /** The chunks of a snapshot that the store made ahead of time, sent as they are stored. */
 final class PreparedChunks implements ChunkSource {
+    /** A scope's edges are cut from pages as they are sent, and one core cuts far less than a yard's link carries. */
+    private static final int MOST_JOBS_AHEAD = 6;
+
     private final Environment env;
     private final PreparedSnapshot prepared;
     private Phase phase = Phase.COMPLETE;
@@ -43,6 +46,11 @@ final class PreparedChunks implements ChunkSource {
             jobs--;
             chunk.ifPresentOrElse(then, this::abandon);
         });
+        int ahead = Math.clamp(env.host().processors().count() - 1, 1, MOST_JOBS_AHEAD);
+        for (Runnable job : prepared.workAfter(number, ahead)) {
+            jobs++;
+            env.runRetryable(Lane.BULK, SnapshotPool.MAKING, job, _ -> jobs--);
+        }
     }
 
     @Override

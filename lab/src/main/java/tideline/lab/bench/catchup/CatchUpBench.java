@@ -19,6 +19,7 @@ import tideline.lab.fleet.ProcessMeter;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.BenchReport;
 import tideline.lab.measure.WrongResult;
+import tideline.lab.prepare.PreparedFolder;
 import tideline.lab.workload.RecordShape;
 
 @Command(name = "catch-up", description = "Times trains that return to a backlog of 2,400 writers' writes.")
@@ -113,6 +114,9 @@ public final class CatchUpBench extends Benchmark {
             past.leaveWith(CatchUpRun.names(trains));
             leftMillis = past.nowMillis();
             past.logged(writes);
+        }
+        if (scoped) {
+            PreparedFolder.indexByKey(testbed.folderOf(DepotHistory.DEPOT));
         }
         // The outage has grown by however long it took to prepare.
         long outageSeconds = (System.currentTimeMillis() - leftMillis) / 1000;

@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +34,17 @@ final class BandSelection implements PreparedSnapshot {
     private record Stored(PageExtent extent) implements Payload {}
 
     /** Part of a page that has rows outside the receiver's ranges. */
-    private record Cut(PageCutter.Page page, int part) implements Payload {}
+    private record Cut(CutPage page, int part) implements Payload {}
 
     private final PreparedCatalog catalog;
-    private final PageCutter cutter;
+    private final WantedBands wanted;
     private final Function<PageExtent, byte[]> files;
     private final Consumer<BandSelection> onClose;
     private final long id;
     private final List<Payload> payloads = new ArrayList<>();
+
+    /** By the number of their first chunk. */
+    private final NavigableMap<Integer, CutPage> cutPages = new TreeMap<>();
 
     private BandSelection(
             long id,
@@ -48,7 +53,7 @@ final class BandSelection implements PreparedSnapshot {
             Function<PageExtent, byte[]> files,
             Consumer<BandSelection> onClose) {
         this.id = id;
-        this.cutter = new PageCutter(wanted.ranges(), wanted.lineage(), files);
+        this.wanted = wanted;
         this.catalog = catalog;
         this.files = files;
         this.onClose = onClose;
@@ -78,7 +83,7 @@ final class BandSelection implements PreparedSnapshot {
             // Each band is judged alone, so one old write that the base lacks does not cost all the bands since.
             shard.bands().stream()
                     .filter(band -> missing.apply(band.through()) > missing.apply(band.after()))
-                    .forEach(band -> chunks.add(band, wanted.divides(shard), mapsSent));
+                    .forEach(band -> chunks.add(shard, band, mapsSent));
             chunks.payloads.add(
                     new Inline(Kind.SHARD_END, new byte[0], shard.range().until()));
         }
@@ -100,7 +105,7 @@ final class BandSelection implements PreparedSnapshot {
                         case Inline inline -> inline.bytes().length;
                         case Stored(PageExtent extent) -> extent.sizeBytes();
                         // As it is stored, since only cutting it would tell.
-                        case Cut(PageCutter.Page page, int part) ->
+                        case Cut(CutPage page, int part) ->
                             page.extents().get(part).sizeBytes();
                     };
         }
@@ -118,9 +123,17 @@ final class BandSelection implements PreparedSnapshot {
             case Inline(Kind kind, byte[] bytes, var completeBefore) ->
                 new SnapshotChunk(new ChunkFrame(kind, id, number, bytes).toBytes(), completeBefore);
             case Stored(PageExtent extent) -> chunkOf(extent, number, files.apply(extent));
-            case Cut(PageCutter.Page page, int part) ->
-                chunkOf(page.extents().get(part), number, cutter.partOf(page, part));
+            case Cut(CutPage page, int part) -> chunkOf(page.extents().get(part), number, page.part(part));
         };
+    }
+
+    @Override
+    public List<Runnable> workAfter(int number, int most) {
+        return cutPages.tailMap(number, false).values().stream()
+                .limit(most)
+                .filter(CutPage::claim)
+                .<Runnable>map(page -> page::cutAhead)
+                .toList();
     }
 
     @Override
@@ -138,15 +151,19 @@ final class BandSelection implements PreparedSnapshot {
         return new SnapshotChunk(new ChunkFrame(kind, id, number, payload).toBytes(), null);
     }
 
-    private void add(Band band, boolean isCut, Set<Long> mapsSent) {
+    private void add(Shard shard, Band band, Set<Long> mapsSent) {
         BandCheckpoint packedAt = band.packedAt();
         if (mapsSent.add(packedAt.number())) {
             addInline(Kind.PAGE_MAP, ShardMerger.pageMapPayload(packedAt.number(), packedAt.map()));
         }
-        for (PageCutter.Page page : PageCutter.pagesOf(band)) {
+        if (!wanted.divides(shard)) {
+            band.extents().forEach(extent -> payloads.add(new Stored(extent)));
+            return;
+        }
+        for (CutPage page : CutPage.allOf(shard, band, wanted, files)) {
+            cutPages.put(payloads.size(), page);
             for (int part = 0; part < page.extents().size(); part++) {
-                payloads.add(
-                        isCut ? new Cut(page, part) : new Stored(page.extents().get(part)));
+                payloads.add(new Cut(page, part));
             }
         }
     }
