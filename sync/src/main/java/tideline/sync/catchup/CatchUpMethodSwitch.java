@@ -17,12 +17,16 @@ import tideline.sync.wire.Peer;
 
 /** One link's side of the {@link CatchUpMethodPolicy}: whether this peer will do, and what it is asked. */
 final class CatchUpMethodSwitch {
+    /** An evening's upload is over by then on a yard's link. After that, the delta may be the only way forward. */
+    private static final long UPLOAD_MILLIS = 20_000;
+
     private final Environment env;
     private final SnapshotInstallation installation;
     private final StagedTransfer staged;
     private final CatchUpMethodPolicy policy;
     private final Peer peer;
     private final Supplier<CausalContext> heldByPeer;
+    private long deltaPutOffUntilMillis = Long.MIN_VALUE;
 
     CatchUpMethodSwitch(
             Environment env,
@@ -51,6 +55,18 @@ final class CatchUpMethodSwitch {
     ResumeHints hintsFor(long stream) {
         boolean hasAny = staged.progress().nextKey().length > 0 || installation.needsSmallSteps();
         return hasAny ? new ResumeHints(stream, staged.knownClocks(), installation.needsSmallSteps()) : null;
+    }
+
+    void noteSnapshotSent() {
+        deltaPutOffUntilMillis = env.nowMillis() + UPLOAD_MILLIS;
+    }
+
+    /** While a scoped train's transfer waits for its upload, a delta would have the depot filter hours of log for nothing. */
+    boolean putsOffDelta() {
+        return env.nowMillis() < deltaPutOffUntilMillis
+                && env.isScoped()
+                && staged.isComplete()
+                && staged.isCompacted();
     }
 
     /** Asks for an estimate if this backlog is too slow. */

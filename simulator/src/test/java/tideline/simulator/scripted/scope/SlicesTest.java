@@ -176,6 +176,21 @@ class SlicesTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void aLongGapIsNotFilteredWhileItsSnapshotWaitsForTheUpload() {
+        link();
+        miss(200);
+        save(train, Op.PUT, Merge.LATEST, "0.own", Field.of("v", "1"));
+        fleet.runFor(ofSeconds(70));
+        depot.slowDown(Lane.COMMIT, 3_000, 4_000);
+        comeBack();
+
+        assertEquals(1, train.status().received().compacted());
+        assertTrue(bytesOfWrites() < VALUE_BYTES, bytesOfWrites() + " bytes");
+        depot.repair();
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
     void aGapThatIsLongOnlyInTimeComesWriteByWrite() {
         link();
         miss(50);
