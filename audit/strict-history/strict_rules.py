@@ -149,8 +149,10 @@ class CollectionRules:
             made[e["id"]] += [e] * (e["status"] == 200)
         unruled = {e["id"] for e in self.of["sign"] if e["status"] in (0, 200) and self.may_lack_rules(e)}
         for e in (e for e in signs if e["id"] not in unruled):
-            if e["status"] == 200:
-                earlier = [x for x in made[e["id"]] if x is not e and (x["node"], x["disk"]) == (e["node"], e["disk"]) and (x["t1"] < e["t0"] or e["verb"] != "DELETE")]
+            if e["verb"] == "DELETE":
+                self.must("D108 every delete gets 409", e["status"] == 409, e)
+            elif e["status"] == 200:
+                earlier = [x for x in made[e["id"]] if x is not e and (x["node"], x["disk"]) == (e["node"], e["disk"])]
                 self.must("D108 a record is written once at a replica", not earlier, e, earlier[:1])
             else:
                 self.must("D108 only a record that exists gets 409", e["status"] == 409 and any(x["t0"] < e["t1"] for x in tried[e["id"]] if x is not e), e)
