@@ -107,9 +107,9 @@ Each commit still advances a map of all writers, and the outbox compares that ma
 
 ## Large fleets in the random simulator
 
-[A patch](attempts/large-random-fleets.patch), which is not yet applied, gives one seed in 32 a fleet of 10 to 13 depots. It adds two faults: a depot that runs only for moments between pauses, and one whose commits take seconds. Such a seed costs about six usual ones, so the average seed would be about 15% dearer. With its last version, 104 large seeds were clean. Until then, a third of the seeds apply the rules of large fleets to small ones.
+One seed in 32 has a fleet of 10 to 13 depots, with two faults: a depot that runs only for moments between pauses, and one whose commits take seconds. Such a seed costs about six usual ones, so the average seed would be about 15% dearer. A third of the other seeds apply the rules of large fleets to small ones.
 
-Its first draft drew every topology, and a chain of 13 depots missed the minute in which a fleet must recover under load. Each depot fell below its neighbour's cutoff in turn, and waited 5 s for a delta from its other neighbour, which had nothing to give. So the snapshot took about 6.5 s a hop. Nothing was lost, and the fleet converged. We did not mend this, since the wait spares a mesh from needless snapshots. The patch draws long chains and rings only under `--wider`, and [the limits](../docs/limits.md) say what they cost.
+Its first draft drew every topology, and a chain of 13 depots missed the minute in which a fleet must recover under load. Each depot fell below its neighbour's cutoff in turn, and waited 5 s for a delta from its other neighbour, which had nothing to give. So the snapshot took about 6.5 s a hop. Nothing was lost, and the fleet converged. We did not mend this, since the wait spares a mesh from needless snapshots. The simulator draws long chains and rings only under `--wider`, and [the limits](../docs/limits.md) say what they cost.
 
 ## The guard
 

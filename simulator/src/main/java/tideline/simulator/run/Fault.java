@@ -43,6 +43,11 @@ enum Fault {
     LOSE_STORE,
     /** A file of an index, of a prepared snapshot or of one that is being received is lost or damaged. */
     SPOIL_CACHE,
+    // These two occur only in a large fleet.
+    /** A depot gets a core only for a moment now and then, so it is heard, but late. */
+    STARVE_LOOP,
+    /** Each of a depot's commits takes seconds. */
+    SLOW_DISK,
     // These and all that follow occur only as a WiderFault.
     /** One of the two copies of a file in the outbox is deleted, or partly zeroed, while the replica is down. */
     DAMAGE_OUTBOX,
@@ -54,7 +59,7 @@ enum Fault {
     RESTORE_BACKUP;
 
     static Stream<Fault> usual() {
-        return Stream.of(values()).filter(fault -> fault.compareTo(DAMAGE_OUTBOX) < 0);
+        return Stream.of(values()).filter(fault -> fault.compareTo(STARVE_LOOP) < 0);
     }
 
     boolean needsShippedStore() {

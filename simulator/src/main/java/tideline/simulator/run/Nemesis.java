@@ -2,6 +2,7 @@ package tideline.simulator.run;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -244,6 +245,8 @@ final class Nemesis {
             case SHARED_LINK -> sharedLink(random.nextBoolean() ? List.of(victim) : List.of(victim, other), millis);
             case FLAPPING_ROUTE -> flappingRoute(victim, peerOf(victim, other), 500, NetworkRoute::slow);
             case PAUSE -> pause(victim);
+            case STARVE_LOOP -> starveLoop(pick(fleet.machinesThatAre(Role.DEPOT)));
+            case SLOW_DISK -> slowDisk(pick(fleet.machinesThatAre(Role.DEPOT)));
             case SLOW_LANE -> slowLane(victim);
             case KILL -> restartAfter(victim, victim::kill);
             case CUT_POWER -> restartAfter(victim, victim::cutPower);
@@ -342,6 +345,29 @@ final class Nemesis {
         }
         victim.loop().pause();
         return victim.loop()::resume;
+    }
+
+    private Runnable starveLoop(Machine depot) {
+        fleet.tell(() -> depot + " is starved");
+        boolean[] isOver = {false};
+        starve(depot, pick(List.of(600, 1_500, 3_000)), () -> isOver[0]);
+        return () -> isOver[0] = true;
+    }
+
+    private void starve(Machine depot, int longestPauseMillis, BooleanSupplier isOver) {
+        if (depot.isUp() && !isOver.getAsBoolean()) {
+            Runnable resume = pause(depot);
+            later(random.nextInt(longestPauseMillis / 2, longestPauseMillis), () -> {
+                resume.run();
+                later(random.nextInt(50), () -> starve(depot, longestPauseMillis, isOver));
+            });
+        }
+    }
+
+    private Runnable slowDisk(Machine depot) {
+        fleet.tell(() -> depot + " has a slow disk");
+        depot.slowDown(Lane.COMMIT, 1_000, pick(List.of(2_000, 5_000)));
+        return () -> depot.slowDown(Lane.COMMIT, 0);
     }
 
     private Runnable slowLane(Machine victim) {

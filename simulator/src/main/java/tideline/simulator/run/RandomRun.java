@@ -21,7 +21,7 @@ import tideline.sync.model.Role;
 import tideline.sync.model.SyncTuning;
 
 /**
- * One seed: a small fleet under load and faults, then healed. The seed also chooses the topology, the limits and which
+ * One seed: a fleet, nearly always a small one, under load and faults, then healed. The seed also chooses the topology, the limits and which
  * kinds of fault occur at all, since a run with every kind in it seldom stays calm long enough to get anywhere deep.
  */
 final class RandomRun {
@@ -32,6 +32,9 @@ final class RandomRun {
         ONE_WAY_RING,
         STAR
     }
+
+    /** A large fleet's seed costs several usual ones. */
+    private static final int SEEDS_TO_A_LARGE_FLEET = 32;
 
     private final Fleet fleet;
     private final RandomGenerator random;
@@ -48,6 +51,9 @@ final class RandomRun {
     /** Some of the trains, or all, are told of each other. */
     private final boolean hasNeighbours;
 
+    /** Ten depots or more, some of which are slow at times. */
+    private final boolean isLarge;
+
     private final @Nullable WiderFault wider;
     private final boolean hasScopes;
     private @Nullable FileTraffic files;
@@ -57,6 +63,8 @@ final class RandomRun {
         this.wider = wider;
         this.fleet = fleet;
         this.random = fleet.random();
+        // Not drawn, so that a sweep can pick these seeds out.
+        this.isLarge = fleet.seed() % SEEDS_TO_A_LARGE_FLEET == SEEDS_TO_A_LARGE_FLEET - 1;
         this.logsAreRoomy = random.nextInt(3) == 0;
         this.isCrowded = random.nextInt(8) == 0;
         this.isMixed = random.nextInt(4) == 0;
@@ -124,6 +132,11 @@ final class RandomRun {
         if (damages) {
             faults.addAll(Collections.nCopies(1 + faults.size() / 5, Fault.DAMAGE_LOG));
             faults.addAll(Collections.nCopies(1 + faults.size() / 5, Fault.LOSE_STORE));
+        }
+        if (isLarge) {
+            int weight = 1 + faults.size() / 4;
+            faults.addAll(Collections.nCopies(weight, Fault.STARVE_LOOP));
+            faults.addAll(Collections.nCopies(weight, Fault.SLOW_DISK));
         }
         if (wider != null) {
             widen(faults, wider);
@@ -213,10 +226,10 @@ final class RandomRun {
             fleet.name("railway");
         }
         fleet.clients().use(oneOf(3, 12, 40), oneOf(4, 200));
-        List<String> depots = IntStream.rangeClosed(1, oneOf(1, 2, 2, 3, 3, 4, 5))
+        List<String> depots = IntStream.rangeClosed(1, isLarge ? oneOf(10, 11, 13) : oneOf(1, 2, 2, 3, 3, 4, 5))
                 .mapToObj(number -> "depot-" + number)
                 .toList();
-        Topology topology = Topology.values()[random.nextInt(Topology.values().length)];
+        Topology topology = anyTopology();
         for (int i = 0; i < depots.size(); i++) {
             List<String> peers = new ArrayList<>(peersOf(i, depots, topology));
             peers.remove(depots.get(i));
@@ -249,6 +262,14 @@ final class RandomRun {
 
     private Scope anyScope() {
         return files == null ? RandomScopes.any(random) : FileTraffic.widen(RandomScopes.any(random));
+    }
+
+    /** A snapshot takes over a minute to pass down a dozen depots, so only the wider runs draw long chains and rings. */
+    private Topology anyTopology() {
+        if (isLarge && wider == null) {
+            return random.nextInt(6) == 0 ? Topology.STAR : Topology.MESH;
+        }
+        return Topology.values()[random.nextInt(Topology.values().length)];
     }
 
     private static List<String> peersOf(int depot, List<String> depots, Topology topology) {
