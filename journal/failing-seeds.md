@@ -14,6 +14,10 @@ While scopes, files and counters were added, the running sweep failed 3 of 12,30
 |---|---|---|
 | 6125b97f | `--seed 691387439685` | A train that lacks 499 writes is `current` only 65 s after healing. The seed's links have a socket window of 256 bytes and 100 ms of latency, and its depot reads 100 bytes at a time. The train gets a block of about 550 bytes each 130 ms while clients go on writing, and spends over 20 s in its depot's queue. It looks elsewhere meanwhile, but the other depot has only a snapshot. As in 296627714291 below, we found no fault in the product, and left the seed's limits as they are. |
 | 42294490 | `--counters --seed 964824514487` | The only depot that was ever `current` is cloned. Each copy learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. It looks like 361562434389 below. |
+| a4e13ddc | `--damage --seed 245121453911` | Beside two copies of a depot, no sound replica is left. `accept-loss` makes one copy sound, but it then begins a roll call because of the other, and all are `restoring` again. The simulated operator never runs the command twice. |
+| a4e13ddc | `--files --seed 964144001833` | Two restored trains miss the minute under load, and converge afterwards. Their depots' logs are cut ahead of them, and one's snapshot is interrupted again and again on a link of 0.4 Mbit/s. We did not find why. |
+| a commit that was not kept | `--scopes --seed 707605688650` | A fleet's only depot has a new disk, and is then rolled back to an image of its first. Its trains list only the dead disk, and one's roll call waits for that disk for ever, because a depot does not believe trains about depots. This is the cause of 954645070126 below. |
+| a commit that was not kept | `--scopes` 707605688448 and 825297120957 | Replicas stay `restoring` beside two copies of a depot. They were not traced. |
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
 | 7f750409 | `--revocations --seed 939028398287` | The same. The hub of five depots keeps 3,000 bytes of log and sends 50 kB/s. It gives each of three fellows two or more snapshots in a row, and each install makes that fellow's trains need another. |
 | 7e6941a9 | `--seed 28269119586` | It looks the same, and the depot's log is as small. It was not traced. |
@@ -99,6 +103,7 @@ N84 to N87 and N95 came from running the scripted tests of the unreleased work, 
 
 | seed | commit | what was wrong | test |
 |---|---|---|---|
+| `--scopes` 552634119055 | before a4e13ddc | A fleet's only depot sent a scoped train its settled writes whole, and the audit took the train's log for their only copy when it was cut. The seed passes with only that changed. | none |
 | `--damage` 531917469380, `--revocations` 446809772987 | aee9440a | `accept-loss` on a train freed writes that the depots had parked too. A depot then needs `--trust`, as its status says. The operator knew that step, but was never asked while replicas differed, and took it only for writes that were still lost. It now finishes such a command at once, and gains no time by it. We first took both seeds for lost signatures (N341). | `OperatorTest` |
 | `--scopes` 995494354706 | 718a41ef | The audit called a scoped train's write lost without a fault. The story shows that all three depots and then the train were wiped. We take it for [the audit's mistake](scoped-uploads.md) of counting that train's settled parcel as a copy, but did not replay it with only that change. | none |
 | `--damage` 730000000414 | d8a37b6d | Writes that a late `accept-loss` freed had no time to spread. They now have a minute, and all other writes keep their deadline. | `ConvergenceTest` |

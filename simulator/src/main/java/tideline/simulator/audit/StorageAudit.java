@@ -149,9 +149,11 @@ public final class StorageAudit {
         List<Integer> truncated = numbers.subList(0, (int) (extent.start() - firstPosition));
         if (!truncated.isEmpty()) {
             WriteSet gone = WriteSet.of(truncated.stream().mapToInt(Integer::intValue));
-            // A slice was never a copy, so nothing is lost with it.
+            // A slice was never a copy, and nor is another writer's settled write that a scoped train was sent whole.
+            WriteSet copies =
+                    store.scope().isAll() ? gone : ledger.needingParcels(gone).plus(ledger.writtenBy(name, gone));
             ledger.requireWithin(
-                    gone.minus(inSlices), ledger.onSecondDisk(), "the log dropped writes that no peer has");
+                    copies.minus(inSlices), ledger.onSecondDisk(), "the log dropped writes that no peer has");
             ledger.requireWithin(gone, ledger.onDepot(), "the log dropped writes that no depot has");
             inLog = inLog.minus(gone);
             inSlices = inSlices.minus(gone);

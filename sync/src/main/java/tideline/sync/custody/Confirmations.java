@@ -73,6 +73,8 @@ public final class Confirmations {
     /** From a start after damage, until every own write is back in the log and counts as written. */
     private boolean mayHaveUncounted;
 
+    private boolean mayOweLostWrites;
+
     private ClockMap unattributed;
 
     private ClockMap doubted;
@@ -92,6 +94,7 @@ public final class Confirmations {
         this.env = env;
         this.lost = lost;
         mayHaveUncounted = !lost.areAllBack();
+        mayOweLostWrites = !lost.lost().isEmpty();
         confirmedAtStart = confirmed;
         this.unsettled = unsettled;
         this.parked = parked;
@@ -172,6 +175,22 @@ public final class Confirmations {
             return new TickSet();
         }
         return keptByDepot.values().stream().reduce(writes.within(unsettled.all()), TickSet::minus);
+    }
+
+    /**
+     * The heads of the writes that damage had taken from the log at this start, and that have yet to reach a linked depot. The
+     * refill may put them back first, but peers would then take them for new writes, which may be a few seconds late.
+     */
+    public ClockMap lostAndKeptOnlyHere() {
+        if (!mayOweLostWrites) {
+            return ClockMap.EMPTY;
+        }
+        TickSet owed = unsettled.all().within(env.causalContext(lost.shownAtStart()));
+        if (lost.lost().isEmpty()) {
+            owed = owed.within(env.logged());
+            mayOweLostWrites = !owed.isEmpty();
+        }
+        return keptOnlyHere(owed).lastTags();
     }
 
     public ReplicaStatus.Outbox describeOutbox() {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import tideline.clock.Tag;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
 import tideline.sync.roster.PeerDepots;
@@ -19,6 +20,7 @@ final class Freshness {
     private final PeerDepots depots;
     private final Targets backlogs;
     private final FleetMembership fleet;
+    private final Confirmations confirmations;
 
     /** When the replica is cut off from the fleet, unless it hears more. */
     private long offlineMillis = Pending.ALREADY;
@@ -28,7 +30,9 @@ final class Freshness {
     /** By when this depot's peers will know that it has stopped hearing some depot, and so pass on that depot's targets. */
     private long relayedFromMillis = Long.MIN_VALUE;
 
-    Freshness(Environment env, PeerDepots depots, Targets backlogs, FleetMembership fleet) {
+    Freshness(
+            Environment env, PeerDepots depots, Targets backlogs, FleetMembership fleet, Confirmations confirmations) {
+        this.confirmations = confirmations;
         this.env = env;
         this.depots = depots;
         this.backlogs = backlogs;
@@ -100,6 +104,9 @@ final class Freshness {
                 .map(LinkedPeer::name)
                 .toList();
         List<Lag> lags = new ArrayList<>();
+        confirmations.lostAndKeptOnlyHere().heads().stream()
+                .findFirst()
+                .ifPresent(last -> lags.add(new Lag(Lag.Kind.PARKED, env.name(), UpstreamLag.firstHand(last))));
         for (Target target : backlogs.all()) {
             Lag.Kind kind = (undated.contains(target.holder()) || backlogs.hasLapsed(target))
                     ? Lag.Kind.UNDATED

@@ -19,6 +19,9 @@ public record Lag(Kind kind, String source, UpstreamLag told) {
         QUEUED,
 
         /** A lag of the source's, which this depot shares. */
-        RELAYED
+        RELAYED,
+
+        /** Writes that damage had taken from this depot's log and map, and that no other depot has. Only depots are told. */
+        PARKED
     }
 }

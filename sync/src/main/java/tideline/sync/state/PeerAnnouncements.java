@@ -376,9 +376,13 @@ public final class PeerAnnouncements {
     }
 
     private @Nullable UpstreamLag toldLagThatIsShared() {
-        return heartbeat == null || !hasLags()
+        return heartbeat == null
+                        || role != Role.DEPOT
+                        || regard.isStraggler()
+                        || heartbeat.status().lags().isEmpty()
                 ? null
                 : heartbeat.status().lags().stream()
+                        .filter(lag -> regard.takesLags() || lag.isFirstHand())
                         .filter(lag -> !env.isDepot()
                                 || (lag.witness().equals(UpstreamLag.UNNAMED)
                                         ? wereLagsStreamed

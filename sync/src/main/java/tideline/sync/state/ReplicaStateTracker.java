@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.sync.commit.Share;
+import tideline.sync.custody.Confirmations;
 import tideline.sync.fork.Forks;
 import tideline.sync.host.Environment;
 import tideline.sync.metadata.FleetMembership;
@@ -61,12 +62,18 @@ public final class ReplicaStateTracker {
     private @Nullable ReplicaState reported;
     private @Nullable Long currentAsOfMillis;
 
-    public ReplicaStateTracker(Environment env, StateMemory memory, FleetMembership fleet, Forks forks, Share share) {
+    public ReplicaStateTracker(
+            Environment env,
+            StateMemory memory,
+            FleetMembership fleet,
+            Forks forks,
+            Share share,
+            Confirmations confirmations) {
         this.share = share;
         this.env = env;
         this.memory = memory;
         this.forks = forks;
-        freshness = new Freshness(env, memory.depots(), memory.backlogs(), fleet);
+        freshness = new Freshness(env, memory.depots(), memory.backlogs(), fleet, confirmations);
         sleep = new SleepDetector(env.loop());
         awaitedWrites = new AwaitedWrites(env, memory);
         waitLog = new WaitLog(env);

@@ -16,6 +16,15 @@ public record UpstreamLag(Tag witness, int hops) {
     public static final int MAX_HOPS = 32;
     public static final int MOST_IN_A_HEARTBEAT = 4;
 
+    /** For writes that the depot keeps itself, and that no map names. No other link can bring that news. */
+    public static UpstreamLag firstHand(Tag witness) {
+        return new UpstreamLag(witness, 0);
+    }
+
+    public boolean isFirstHand() {
+        return hops == 0;
+    }
+
     /** For a train, through which no loop goes, and which must be told however far the word has come. */
     public UpstreamLag withinBounds() {
         return new UpstreamLag(witness, Math.min(hops, MAX_HOPS));
