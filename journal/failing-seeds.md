@@ -8,6 +8,8 @@ During the work on release 0.5.0, a running sweep of 23 commits failed 7 of 9,00
 
 While scopes, files and counters were added, the running sweep failed 3 of 12,300 seeds, and a run of CI failed one more. Three of the four were older than that work, and are fixed. Then 3,000 seeds passed on 2f94b811. None of those has scoped trains, files or counters. [Fleets with scoped trains](scoped-uploads.md) have sweeps of their own, and are not yet among CI's fresh seeds.
 
+A later set of sweeps, from 42294490 to a4e13ddc, failed 6 of 4,100 seeds. They were 3 of 1,500 with `--counters`, 1 of 1,500 with `--scopes`, 1 of 600 with `--damage` and 1 of 500 with `--files`. Two were wrong answers, which are fixed, and one was an audit's mistake. The other three are below.
+
 ## Open
 
 | commit | options | what happens |
