@@ -44,6 +44,27 @@ The database is named by the user and not by the token. Otherwise a new token wo
 
 A train in a tunnel may say 401 to a token that it has not heard of, or accept one that is revoked. So a lock is lifted by the replica that set it, or by one that is `current`.
 
+## Opening 100,000 records
+
+IndexedDB costs about 70 µs for a row, so the copy is a log in pages of a megabyte, which each tab replays into memory. The first port missed the second. Its time went on loading modules (280 ms), fetching pages (240), decrypting and parsing them (430), filling the map (70) and the query (160). These are medians of seven openings, on a machine with a load of 200 to 500, so differences under 100 ms mean little:
+
+| change, on top of those above it | opening | a query |
+|---|---|---|
+| none | 1,274 ms | 125 ms |
+| parse each page while the next is fetched | 1,153 ms | 58 ms |
+| store records as arrays, without the names that all have | 1,175 ms | 76 ms |
+| compare scalars without making their keys | 1,073 ms | 62 ms |
+
+The first change cannot have touched the query, which shows the noise. So no change's own gain is proved. The floor for this design is `JSON.parse` of the whole copy. Beyond it, pages would have to be columns that a query reads without parsing records. We did not load `re2js` on demand, though it is the largest module: a page that had never run a pattern would then lack it offline.
+
+## What the tests prove
+
+We broke the client in six ways, and five failed a test: sparing hidden values, naming the tablet's own earlier tags, holding an unanswered edit, the stored sum, and waiting for a depot. The sixth removed the half megabyte that is reserved so that a full store can still note its sends. Chromium found room for those notes anyway, so the reserve is unproved.
+
+## The example
+
+The first crews' page called the API by hand, and `demo --stay` served it. The application uses the client, which needs Node to build, so it has its own command and the demo still needs only Java. It keeps status and severity in one field, which replaces the old page's rules for writing them together. A live page that redraws between a finger's press and its release loses the tap, so it waits for the release.
+
 ## Not tried
 
 Safari, Firefox and a real tablet. A browser slows the timers of a hidden tab, so if that tab is the one that sends, the status may lag by up to a minute.

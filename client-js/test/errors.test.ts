@@ -279,19 +279,6 @@ test("the status page sends each write under a key of its own", async () => {
   assert.equal(new Set(keys).size, 2);
 });
 
-test("the crews' page sends each write under a key of its own", async (t) => {
-  t.mock.method(globalThis, "fetch", async (_: string, request?: RequestInit) => {
-    const key = new Headers(request?.headers).get("Idempotency-Key");
-    return Response.json({ url: "", key }, { headers: { "Tideline-State": "current" } });
-  });
-  const source = readFileSync(new URL("../../examples/crew/replica.js", import.meta.url), "base64");
-  const page = (await import(`data:text/javascript;base64,${source}`)) as {
-    call: (method: string, path: string, body: object) => Promise<{ key: string | null }>;
-  };
-  const save = () => page.call("POST", "batch?allow_partial=true", []);
-  assert.notEqual((await save()).key, (await save()).key);
-});
-
 test("an export or a backup that ends before its body, or breaks in it, is no answer", async () => {
   const answering = (body: () => ReadableStream) =>
     new Tideline({

@@ -137,6 +137,23 @@ test("a batch is saved whole, or is refused whole and handed back", patiently, a
   assert.deepEqual(await valuesOf(office, "J2"), { status: ["open"] });
 });
 
+test("an edit that breaks a schema is handed back, and later ones go on", patiently, async (t) => {
+  const crew = await railway.tabletFor(t, depot);
+  const office = crew.jobsAt(depot);
+  await office.putRules({ schema: { properties: { severity: { type: "integer" } } }, history: true });
+  const tab = await crew.open();
+  await tab.evaluate(async () => {
+    for (const severity of [2, "banana", 4]) await jobs.patch("J1", { severity });
+  });
+  await untilQueue(tab, "refused");
+  assert.deepEqual(await valuesOf(office, "J1"), { severity: [4] });
+
+  const [refused] = await tab.evaluate(() => tablet.queue());
+  assert.equal(refused!.refusal!.status, 422);
+  await tab.evaluate((edit) => tablet.discard(edit), refused!);
+  await untilStatus(tab, { pending: 0, refused: 0 });
+});
+
 test("two tabs share a copy and a queue, and either one sends it", patiently, async (t) => {
   const crew = await railway.tabletFor(t);
   const [first, second] = [await crew.open(), await crew.open()];

@@ -131,10 +131,12 @@ test("a full store refuses new edits, and still sends those that it has", patien
 
   const saved = await tab.evaluate(async () => {
     let saved = 0;
-    for (const pieces of [8, 1]) {
-      const piece = () => crypto.getRandomValues(new Uint8Array(pieces << 13));
+    const piece = () => crypto.getRandomValues(new Uint8Array(1 << 16));
+    const photo = (id: string) => jobs.file(id, "photo").put(new Blob(Array.from({ length: 8 }, piece)));
+    const notes = [50_000, 5000, 0].map((length) => (id: string) => jobs.put(id, { note: "x".repeat(length) }));
+    for (const edit of [photo, ...notes]) {
       try {
-        for (; ; saved++) await jobs.file(`J${saved}`, "photo").put(new Blob(Array.from({ length: pieces }, piece)));
+        for (; ; saved++) await edit(`J${saved}`);
       } catch (failure) {
         if (!(failure as { isFull?: boolean }).isFull) throw failure;
       }

@@ -56,13 +56,15 @@ const openAndAsk = (tab: Page, url: string) =>
     async ({ url, token, query }) => {
       const start = performance.now();
       const { Tideline } = await import("tideline-client");
+      await import("/dist/offline/offline.js" as string);
+      const loading = performance.now() - start;
       const tablet = await new Tideline({ url, token }).offline({ scope: ["defects"], key: new Uint8Array(32) });
       Object.assign(window, { tablet, jobs: tablet.collection("defects") });
       const { records } = (await jobs.live(query).next()).value!;
       const answered = performance.now();
       await jobs.query(query);
       const again = performance.now() - answered;
-      return { millis: answered - start, again, ids: records.map(({ id }) => id), count: await jobs.count() };
+      return { millis: answered - start, loading, again, ids: records.map(({ id }) => id), count: await jobs.count() };
     },
     { url, token: TOKEN, query: URGENT },
   );
@@ -83,14 +85,15 @@ try {
   const defects = depot.client.collection("defects");
   const expected = { ids: (await defects.query(URGENT)).records.map(({ id }) => id), count: RECORDS };
   const timed = async (url: string) => {
-    const { millis, again, ...found } = await inNewBrowser((tab) => openAndAsk(tab, url));
+    const { millis, loading, again, ...found } = await inNewBrowser((tab) => openAndAsk(tab, url));
     assert.deepEqual(found, expected);
-    return { millis, again };
+    return { millis, loading, again };
   };
   console.log(`first sync of ${RECORDS} records: ${(await timed(`http://${depot.http}`)).millis.toFixed()} ms`);
   const starts = [];
   for (let i = 0; i < STARTS; i++) starts.push(await timed("http://127.0.0.1:1"));
   console.log(`open and answer, with no replica: ${summary(starts.map(({ millis }) => millis))}`);
+  console.log(`  of which loading the client's modules: ${summary(starts.map(({ loading }) => loading))}`);
   console.log(`the same query again: ${summary(starts.map(({ again }) => again))}`);
 
   const queuing = await inNewBrowser(async (tab) => {

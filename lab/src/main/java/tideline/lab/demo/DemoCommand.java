@@ -1,14 +1,10 @@
 package tideline.lab.demo;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.security.SecureRandom;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import tideline.lab.fleet.Api;
 import tideline.lab.fleet.LocalFleet;
 import tideline.lab.workload.Workload;
 
@@ -20,7 +16,6 @@ import tideline.lab.workload.Workload;
                 "Starts two depots and five trains, takes the trains through tunnels, and checks that all converge. Takes under a minute.")
 public final class DemoCommand implements Callable<Integer> {
     private static final int ASSETS = 100_000;
-    private static final String INDEX = "{\"fields\":[\"line\",\"status\",\"logged_at\"]}";
 
     @Option(names = "--stay", description = "Leave the fleet running until Ctrl-C, and print things to try.")
     boolean stay;
@@ -31,46 +26,28 @@ public final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         long seed = new SecureRandom().nextLong(1L << 48);
-        try (CrewSite site = new CrewSite();
-                LocalFleet fleet = new LocalFleet()) {
+        try (LocalFleet fleet = new LocalFleet()) {
             System.out.printf(
                     "Starting seven replicas, each its own process, in %s (seed %d).%n", fleet.folder(), seed);
             fleet.closeOnExit();
             var workload = new Workload(seed, ASSETS);
-            DemoFleet railway = new DemoFleet(fleet, site.origin(), workload.stretches(DemoFleet.SHARE_IN_SCOPE));
+            DemoFleet railway = new DemoFleet(fleet, workload.stretches(DemoFleet.SHARE_IN_SCOPE));
             fleet.startAll();
             boolean identical =
                     new DemoScript(railway, new Traffic(railway.fullReplicas(), workload, writesPerSecond)).make();
             if (stay) {
-                openToCrews(railway, site);
-                suggest(railway, site);
+                suggest(railway);
                 Thread.sleep(Long.MAX_VALUE);
             }
             return identical ? 0 : 1;
         }
     }
 
-    private static void openToCrews(DemoFleet railway, CrewSite site) throws IOException, InterruptedException {
-        Api depot = railway.replica("depot-1").api();
-        depot.call("PUT", "/v1/indexes/line-defects/open-by-line", INDEX);
-        try (InputStream defects =
-                Objects.requireNonNull(DemoCommand.class.getResourceAsStream("line-defects.ndjson"))) {
-            depot.batch(defects.readAllBytes(), "").json();
-        }
-        for (String train : List.of("train-1", "train-2")) {
-            site.add(train, railway.replica(train).api().url(), railway.radio(train));
-        }
-    }
-
-    private static void suggest(DemoFleet railway, CrewSite site) {
+    private static void suggest(DemoFleet railway) {
         System.out.printf(
                 """
 
-                The fleet is still running, until you press Ctrl-C here. For two crews' phones, each with a tunnel, open
-
-                  %3$s/
-
-                Or try these in another terminal:
+                The fleet is still running, until you press Ctrl-C here. Try these in another terminal:
 
                   curl -X PATCH %1$s/v1/records/defects/mine -d '{"status":"open"}'
                   curl '%2$s/v1/records/defects/mine'
@@ -80,9 +57,9 @@ public final class DemoCommand implements Callable<Integer> {
                   curl -N %2$s/v1/changes
 
                 The first goes to train-1 and the others to depot-2, whose status page is at %2$s/
+                For an application on two crews' tablets, run examples/crew/start.
                 """,
                 railway.replica("train-1").api().url(),
-                railway.replica("depot-2").api().url(),
-                site.origin());
+                railway.replica("depot-2").api().url());
     }
 }

@@ -27,14 +27,11 @@ final class DemoFleet {
     private static final LinkShape RADIO = new LinkShape(2, 40);
 
     private final LocalFleet fleet;
-    private final String webOrigin;
     private final Map<String, ReplicaProcess> replicas = new LinkedHashMap<>();
     private final Map<String, LinkProxy> radios = new LinkedHashMap<>();
 
-    /** @param webOrigin the site whose pages may call the replicas */
-    DemoFleet(LocalFleet fleet, String webOrigin, RangeSet scope) throws IOException {
+    DemoFleet(LocalFleet fleet, RangeSet scope) throws IOException {
         this.fleet = fleet;
-        this.webOrigin = webOrigin;
         ReplicaSpec first = spec("depot-1", Role.DEPOT);
         ReplicaSpec second = spec("depot-2", Role.DEPOT);
         add(first, second.link());
@@ -83,7 +80,6 @@ final class DemoFleet {
     }
 
     private ReplicaSpec spec(String name, Role role) {
-        return fleet.spec(name, role)
-                .withFlags("--log-retention", RETENTION_SECONDS + "s", "--allow-origin", webOrigin);
+        return fleet.spec(name, role).withFlags("--log-retention", RETENTION_SECONDS + "s");
     }
 }

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
-import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -21,8 +20,9 @@ import tideline.lab.Prerequisite;
 final class Browser implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+    private static final int PHONE_WIDTH = 390;
+
     private final ChromeDriver driver;
-    private int phoneWidth;
 
     Browser() {
         var options = new ChromeOptions()
@@ -41,27 +41,10 @@ final class Browser implements AutoCloseable {
         driver.get(url);
     }
 
-    void openInNewTab(String url) {
-        driver.switchTo().newWindow(WindowType.TAB).get(url);
-    }
-
-    void inEachTab(Runnable steps) {
-        for (String tab : driver.getWindowHandles()) {
-            driver.switchTo().window(tab);
-            steps.run();
-        }
-    }
-
-    /** A window cannot be made as narrow as a phone, so the page is told that it is on one. */
     void emulatePhone() {
-        emulatePhone(390);
-    }
-
-    void emulatePhone(int width) {
-        phoneWidth = width;
         driver.executeCdpCommand(
                 "Emulation.setDeviceMetricsOverride",
-                Map.of("width", width, "height", 844, "deviceScaleFactor", 2, "mobile", true));
+                Map.of("width", PHONE_WIDTH, "height", 844, "deviceScaleFactor", 2, "mobile", true));
     }
 
     /** The text of whatever reaches beyond a phone's right edge, and so is cut off or must be scrolled to. */
@@ -69,28 +52,7 @@ final class Browser implements AutoCloseable {
         return run("""
                 return [...document.querySelectorAll("body *")]
                   .filter((element) => element.getBoundingClientRect().right > arguments[0]).map((element) => element.textContent)
-                """, phoneWidth);
-    }
-
-    /** The menus that are narrower than their longest choice. */
-    Object clippedMenus() {
-        return run("""
-                return [...document.querySelectorAll("select")].filter((menu) => {
-                  const copy = document.body.appendChild(menu.cloneNode(true));
-                  const needed = copy.offsetWidth;
-                  copy.remove();
-                  return menu.offsetWidth < needed;
-                }).map((menu) => menu.ariaLabel)
-                """);
-    }
-
-    /** Waits until nothing that is on the screen fits the selector. */
-    void awaitNone(String selector) {
-        patiently()
-                .withMessage(() ->
-                        selector + " should be gone from:\n" + find("body").getText())
-                .until(_ ->
-                        driver.findElements(By.cssSelector(selector)).stream().noneMatch(WebElement::isDisplayed));
+                """, PHONE_WIDTH);
     }
 
     void awaitText(String selector, String text) {

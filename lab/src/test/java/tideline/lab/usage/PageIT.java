@@ -18,7 +18,6 @@ import tideline.client.Records;
 import tideline.client.Stored;
 import tideline.client.Tag;
 import tideline.client.Tideline;
-import tideline.lab.demo.CrewSite;
 import tideline.lab.fleet.SmallFleet;
 
 class PageIT {
@@ -31,15 +30,11 @@ class PageIT {
     @AutoClose
     private static SmallFleet fleet;
 
-    @AutoClose
-    private static CrewSite site;
-
     @BeforeAll
     static void start() throws Exception {
         browser = new Browser();
         browser.emulatePhone();
-        site = new CrewSite();
-        fleet = SmallFleet.start(1, "--allow-origin", site.origin());
+        fleet = SmallFleet.start(1);
     }
 
     @Test
@@ -174,44 +169,6 @@ class PageIT {
             deep.delete("A");
             deep.delete("B");
         }
-    }
-
-    @Test
-    void aCrewOnAnotherOriginLogsADefectAndSettlesWhatItChangedInATunnel() {
-        SmallFleet.Train train = fleet.trains().getFirst();
-        site.add("train-1", train.process().api().url(), train.link());
-        var office = fleet.depot().records("line-defects", Json.class);
-        office.put("D1", Json.parse("{\"line\":12,\"status\":\"open\",\"note\":\"" + MARKUP + "\",\"severity\":3}"));
-        browser.open(site.origin() + "/train-1/");
-        browser.awaitText("#defects", MARKUP);
-
-        browser.run("return fetch('tunnel', { method: 'PUT' })");
-        browser.click(".defect option[value='5']");
-        office.patch("D1", Map.of("severity", 2));
-        browser.type("#log [name=note]", "Loose bolt");
-        browser.type("#log [name=km]", "4.5\n");
-        browser.awaitText("#defects li", "Loose bolt");
-        browser.awaitText("#sync", "No signal. Carry on as usual · 2 to send");
-        browser.run("return fetch('tunnel', { method: 'DELETE' })");
-
-        browser.awaitText(".conflict", "Which severity is right?");
-        assertEquals(List.of(), browser.overflowingText());
-        browser.click(".choices button:last-child");
-        browser.awaitNone(".conflict");
-        browser.awaitText("#defects [data-severity='5']", MARKUP);
-        Tag chosen = train.client()
-                .records("line-defects", Json.class)
-                .get("D1")
-                .orElseThrow()
-                .tag();
-        Stored<Json> settled = fleet.depot()
-                .after(chosen, PATIENCE)
-                .records("line-defects", Json.class)
-                .get("D1")
-                .orElseThrow();
-        assertEquals(Json.of(5), settled.body().members().get("severity"));
-        assertEquals(Map.of(), settled.conflicts());
-        assertNull(browser.run("return window.attacked"));
     }
 
     @Test

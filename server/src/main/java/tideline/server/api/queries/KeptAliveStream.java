@@ -15,7 +15,7 @@ final class KeptAliveStream extends OutputStream {
     static final String HEADER = "Tideline-Keep-Alive-Millis";
 
     /**
-     * The crews' page doubts its result after seven seconds of silence, which a long run must still cause, and gives up
+     * A page may doubt its result after seven seconds of silence, which a long run must still cause, and give up
      * its connection after fifteen.
      */
     static final Duration INTERVAL = Duration.ofSeconds(10);
