@@ -1,7 +1,9 @@
 package tideline.sync.state;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import tideline.sync.state.Surroundings.LinkedPeer;
@@ -14,11 +16,11 @@ import tideline.sync.state.Surroundings.LinkedPeer;
 final class FullMesh {
     private final long ownBootId;
 
-    // What the last answer was worked out from. These seldom change, and comparing them is quick.
     private List<Long> linkedBootIds = List.of();
-    private List<Set<Long>> heardByPeers = List.of();
+    private Set<Long> firstHand = Set.of();
 
-    private boolean isWhole;
+    /** By each peer's boot, the last of its lists that named only those. Reading all lists for each new one would be cubic. */
+    private final Map<Long, Set<Long>> checked = new HashMap<>();
 
     FullMesh(long ownBootId) {
         this.ownBootId = ownBootId;
@@ -28,18 +30,22 @@ final class FullMesh {
     boolean isWhole(List<? extends LinkedPeer> depots, Stragglers stragglers) {
         List<Long> boots = Stream.concat(depots.stream().map(LinkedPeer::bootId), stragglers.boots())
                 .toList();
-        List<Set<Long>> heard = depots.stream()
-                .filter(depot -> !stragglers.has(depot.bootId()))
-                .map(depot -> depot.state().heardBootIds())
-                .toList();
-        if (!boots.equals(linkedBootIds) || !heard.equals(heardByPeers)) {
-            Set<Long> firstHand = new HashSet<>(boots);
+        if (!boots.equals(linkedBootIds)) {
+            linkedBootIds = boots;
+            firstHand = new HashSet<>(boots);
             firstHand.add(ownBootId);
-            // A peer that names none, not even this one, has yet to say.
-            isWhole = heard.stream().allMatch(some -> !some.isEmpty() && firstHand.containsAll(some));
+            checked.clear();
         }
-        linkedBootIds = boots;
-        heardByPeers = heard;
-        return isWhole;
+        return depots.stream().allMatch(depot -> stragglers.has(depot.bootId()) || hearsNoOther(depot));
+    }
+
+    private boolean hearsNoOther(LinkedPeer depot) {
+        Set<Long> heard = depot.state().heardBootIds();
+        // A peer that names none, not even this one, has yet to say.
+        if (heard.isEmpty() || !(heard.equals(checked.get(depot.bootId())) || firstHand.containsAll(heard))) {
+            return false;
+        }
+        checked.put(depot.bootId(), heard);
+        return true;
     }
 }
