@@ -113,6 +113,10 @@ What older pages call a *removal* is now a tombstone.
 
 - [Faults of the first hour](everyday-faults.md), and [a newcomer's first hour afterwards](first-hour.md)
 - [Importing other programs' files](import-formats.md)
+- [Scans on several cores](parallel-scans.md)
+- [Clients that waited for timers](waking-clients.md)
+- [The syncs of a commit](syncs-of-a-commit.md)
+- [Imports, the clients and the commands' start](imports-and-commands.md)
 - [Keeping the clients level with the API](clients-and-the-api.md)
 - [Turning the docs into a manual](manual.md), which links to the detail that was moved here
 - [Sources of the README's comparison](comparison.md)
