@@ -7,11 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -96,29 +93,29 @@ class RangeIndexTest extends Script {
 
     @RepeatedTest(SEEDS)
     void anIndexOfAnotherLogIsNotUsed() {
-        write(MISSED / 2);
-        Map<String, byte[]> foreign = new LinkedHashMap<>();
-        filesOf(depot).forEach(name -> foreign.put(name, depot.disk().readAll(name)));
-        // The other depot logs the same writes in another order.
+        Machine second = fleet.addScopedTrain("train-2", Scope.parse(List.of("notes/0")), "depot-2");
+        fleet.runFor(ofSeconds(3));
+        fleet.network().isolate(second);
         fleet.network().separate(depot, other);
         fleet.runFor(ofSeconds(11));
-        for (int write = 0; write < MISSED / 2; write++) {
-            save(other, Op.PUT, Merge.LATEST, "0.other" + write, Field.of("v", "1"));
-        }
+        // The logs get blocks of the same sizes at the same positions, with other writes.
         write(MISSED / 2);
-        filesOf(depot).forEach(name -> foreign.put(name, depot.disk().readAll(name)));
-        fleet.network().heal();
-        fleet.converge();
+        for (int write = 0; write < MISSED / 2; write++) {
+            save(other, Op.PUT, Merge.LATEST, write % 10 + "-" + write, Field.of("v", "" + write));
+        }
+        fleet.runFor(ofSeconds(3));
+        assertEquals(filesOf(depot), filesOf(other));
+        assertFalse(filesOf(other).isEmpty());
+
         other.kill();
-        foreign.forEach(other.disk()::replace);
+        filesOf(depot).forEach(name -> other.disk().replace(name, depot.disk().readAll(name)));
         other.start();
         fleet.runFor(ofSeconds(2));
 
-        assertTrue(foreign.size() > 4);
-        assertTrue(filesOf(other).stream()
-                .filter(name -> Arrays.equals(foreign.get(name), other.disk().readAll(name)))
-                .allMatch(name -> startOf(name) < MISSED / 2));
+        assertEquals(List.of(), filesOf(other));
+        fleet.network().heal();
         finish();
+        assertNotNull(read(second, "0-10"));
     }
 
     @RepeatedTest(SEEDS)
