@@ -33,6 +33,44 @@ A message is one job, which reads, merges and packs. So only the jobs that are r
 - **A depot indexes for a day after its last scoped stream,** so it goes on while all its trains are away. Files that it finds at a start count as such a stream. Any other replica does no work, and has no folder.
 - **It keeps what a gap can need that is too short for a snapshot,** which is the last 20 minutes or 30 million writes. It gives way before any other derived data.
 
+## With real processes
+
+These are single runs of `bench storm --scoped --scale 0.33 --trains 8 --within 30s --assets 3000000`, old and new in turn, and each passed its check of the data. Fifteen replicas shared four cores, which were full throughout and had other users too. So the seconds say little, and the depots' CPU is the figure. The benchmark prepares the index with the history, on every depot.
+
+| | `42294490` | with the index |
+|---|---|---|
+| no fault: CPU-seconds in two depots' bulk lanes | 21 | 9 |
+| no fault: seconds to current, median and worst | 21, 24 | 23, 29 |
+| a killed depot: CPU-seconds in the bulk lanes | 19 | 7 |
+| a killed depot: seconds to current, median and worst | 34, 45 | 13, 29 |
+
+**The first write comes no sooner, and perhaps later.** We ran `bench catch-up --scoped --writes 6000000 --rate 2000 --mbit 5 --round-trip 60` twice with each build. It came after 1.52 and 1.57 s before, and after 1.81 and 1.91 s now. A first slice is at least one stretch, which is about twice as many bytes, and other changes lie between the two builds. We did not trace it. The whole return took 7.4 and 7.6 s before, and 7.0 and 7.1 s now.
+
+## The calm got dearer
+
+We profiled one depot with 39 live scoped links, at 30,000 writes a second from 2,400 writers, in an altered `simulate load` that has no sockets and no store. That was with five live batches a second. It took 0.58 core:
+
+| work | share |
+|---|---|
+| packing the links' slices | 14% |
+| choosing and copying their rows | 10% |
+| comparing each batch's spans with each train's map | 8% |
+| making the index | 12% |
+| joining live batches | 11% |
+| committing to the log | 8% |
+| repacking the log | 8% |
+
+A link takes 3 to 5 ms a second, and no one method has over 6% of that. We had suspected `ownPartOf`, which runs on the loop, but it takes about 0.004 core. Treating a second's batches as one would save at most 0.04 core, and we did not build it. So the index adds 0.05 to 0.07 core to a calm depot, and nothing here takes that back.
+
+The split spends over a third of its time copying rows that lie far apart. Fetching them ahead took it from 27.8 to 24.9 CPU-seconds in single runs, but a third run, without it, took 66 while the load passed 400.
+
+## Long gaps
+
+A train that has been out for hours gets prepared pages, and needs the index only for the last minutes. We ran `bench evening --scoped` with three trains that had missed 22 to 24 minutes at 29,700 writes a second, and seven replicas on four cores. Two things were wasted.
+
+- **The pages at a scope's edges were cut one at a time,** and each was decoded to its end. That was two thirds of the depot's bulk lane. They are now cut ahead on up to six cores, and only as far as the scope's last key. The profile's samples for cutting fell from 741 to 467. The three transfers took 5.7, 7.7 and 13.3 s before, and 3.3, 4.0 and 7.1 s after. The returns took 13, 14 and 26 s before, and 11, 13 and 20 s after. These are single runs, with the data checked by samples.
+- **A transfer that was complete, and waited for the train's own upload, made the train ask for a delta meanwhile.** The depot then filtered the oldest part of its log, on all its cores, until the upload was over. A scoped train now waits for up to 20 s first. A scripted test shows that, and we have not timed it.
+
 ## Options that we did not take
 
 - **Making it from the live streams' decoding.** That would save a fifth of its cost, which is 1% of a core. But decoded batches would have to live for six seconds, and so reach the old generation, and there are none while a depot's trains are all away.
@@ -43,3 +81,4 @@ A message is one job, which reads, merges and packs. So only the jobs that are r
 ## Wrong guesses
 
 - **That a live stream could use the index too.** One that did so just after a segment was sealed sent two slices where one would do, and no longer shared its decoding. Two scripted tests noticed.
+- **That our first test of a foreign index tested the fingerprint.** It passed without that check. The test now gives two logs blocks of the same sizes at the same positions.
