@@ -22,6 +22,7 @@ What older pages call a *removal* is now a tombstone.
 - [What a calm fleet costs](calm-costs.md)
 - [What a connected train costs](calm-train.md)
 - [Far links, shares and stragglers](far-links.md): what keeps 60 depots `current` under overload, and beside a slow one.
+- [Depots in trouble, and room to grow](depots-in-trouble.md): needless stragglers, recovery from an overload, founding, and what a calm depot spends.
 - [The record of links](record-of-links.md): how a disk that takes no writes still remembers whom to ask.
 - [The roster, targets and roll calls](roster.md). It **supersedes** [the account of known gaps](known-gaps.md).
 - [Refilling after damage, blind writes, and accepting a loss](refill.md)

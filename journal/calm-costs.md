@@ -101,7 +101,7 @@ No item is over a fifth. A train that was cut off, and so took only its own 13 w
 - Each change to a depot's entry is saved at once, with the whole roster of about 2 MB. That was 15 to 20%.
 - `FieldReader.find` makes a listing slow to decode. Opening a replica took 0.5 s, most of it to read the metadata more than once.
 
-The first cure to try is to exchange the roster with one peer at a time.
+[Pacing the comparisons of rosters](depots-in-trouble.md#founding) has since let 200 depots link.
 
 Each commit still advances a map of all writers, and the outbox compares that map with the last one. Together they are about a third of a depot's commit lane in the harness.
 
