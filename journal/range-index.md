@@ -46,7 +46,30 @@ These are single runs of `bench storm --scoped --scale 0.33 --trains 8 --within 
 
 **The first write comes no sooner, and perhaps later.** We ran `bench catch-up --scoped --writes 6000000 --rate 2000 --mbit 5 --round-trip 60` twice with each build. It came after 1.52 and 1.57 s before, and after 1.81 and 1.91 s now. A first slice is at least one stretch, which is about twice as many bytes, and other changes lie between the two builds. We did not trace it. The whole return took 7.4 and 7.6 s before, and 7.0 and 7.1 s now.
 
-## The calm got dearer
+## On 100 machines
+
+**The median return fell from 34 s to 15.8, but the p99 rose from 83 s to 130.** This is one run of `storm-scoped.rig` at `a4e13ddc`. Its machines were worse than the last run's: a train's lost 11% of its time to the hypervisor, where it had lost 3%. The report also marks three checks as failed, since depot-36 was never seen to settle. We have not traced that.
+
+A depot of the storm spent about 100 CPU-seconds of 120 in its bulk lane, where it had spent 139, and 13 in the collector, where it had spent 32. This is depot-2's bulk lane:
+
+| work | share |
+|---|---|
+| slices from the index, about half of it packing | 68% |
+| slices from the log's end, which the index has yet to reach | 19% |
+| making the index | 10% |
+
+So the index was used, but a train cost about 2.2 CPU-seconds there, and 39 in a minute need 1.4 cores besides the depot's other work. Depot-2's first ten trains took 2 to 5 s each. Then they came faster than it could pack, and the rest took up to 24 s.
+
+**The tail was depot-16, whose machine lost 44% of its time to the hypervisor.** Its bulk lane got 0.5 to 0.9 core, so it could not have been quick. But its trains finished in clumps: ten within 12 s, about a minute after they came, and 27 within 2 s, 18 s after the writes had stopped. That depot has no profile, so the cause is inferred from the code and these times. `SliceWorkers` runs the last of the nearby streams first, so that a crowd moves together and shares its decoding. Jobs on the index share nothing. So the rule only makes every train wait for the last, while all their backlogs grow by 30,000 writes a second. We missed that, since no run on one machine had more than eight trains.
+
+The next steps, in order:
+
+1. Run jobs on the index strictly furthest first, so that trains finish one by one. Test that with a slow bulk lane and a steady load of writes.
+2. Give the last stretch of a backlog precedence. It takes three jobs for each message, and each waits in the lane behind whole messages from the index.
+3. Send stored ranges as they are to trains on fast links. That alone removes the packing, which is the floor of this design.
+4. Index the log's end sooner, and let a depot that is short of cores send trains on to another.
+
+## The calm
 
 We profiled one depot with 39 live scoped links, at 30,000 writes a second from 2,400 writers, in an altered `simulate load` that has no sockets and no store. That was with five live batches a second. It took 0.58 core:
 
@@ -60,7 +83,7 @@ We profiled one depot with 39 live scoped links, at 30,000 writes a second from 
 | committing to the log | 8% |
 | repacking the log | 8% |
 
-A link takes 3 to 5 ms a second, and no one method has over 6% of that. We had suspected `ownPartOf`, which runs on the loop, but it takes about 0.004 core. Treating a second's batches as one would save at most 0.04 core, and we did not build it. So the index adds 0.05 to 0.07 core to a calm depot, and nothing here takes that back.
+A link takes 3 to 5 ms a second, and no one method has over 6% of that. We had suspected `ownPartOf`, which runs on the loop, but it takes about 0.004 core. Treating a second's batches as one would save at most 0.04 core, and we did not build it. So the index adds 0.05 to 0.07 core to a calm depot, and nothing here takes that back. On 100 machines it took 0.035 core. A calm depot's median fell from 0.74 to 0.67 there, but that build had other changes too, such as fewer live batches.
 
 The split spends over a third of its time copying rows that lie far apart. Fetching them ahead took it from 27.8 to 24.9 CPU-seconds in single runs, but a third run, without it, took 66 while the load passed 400.
 
