@@ -93,7 +93,8 @@ What older pages call a *removal* is now a tombstone.
 - [What a depot pays for in a storm](storm.md). **Partly superseded:** its admission by slots gave way to [scheduling](depot-link.md).
 - [From 24 replicas to 2,400](fleet-scale.md). Its figures for 2,400 replicas are **superseded** by [a later run](fleet-runs.md).
 - [The storm of 2,400 after the collapse](storm-after-the-collapse.md), and where its time goes. It **supersedes** [the earlier runs](fleet-runs.md).
-- [The fleet of 2,400 with scopes, and with a cheaper backlog](fleet-with-scopes.md) has the latest runs.
+- [The fleet of 2,400 with scopes, and with a cheaper backlog](fleet-with-scopes.md)
+- [The fleet of 2,400 with the index of key ranges, and with cheaper live streams](fleet-with-the-index.md) has the latest runs.
 - [The evening, full and scoped](the-evening.md)
 - [Measuring the storm and the evening under real conditions](storm-benchmark.md)
 - [Scheduling a depot's link](depot-link.md)

@@ -6,3 +6,31 @@
 
 1. The scoped storm was bound by its depots' filtering. With the index of key ranges, is it bound by the trains' links? [`storm-scoped.rig`](../scenarios/storm-scoped.rig) gets the same 100 machines of 8 cores.
 2. In the full storm, a machine's connected trains cost more than its returning ones. How much of their saving shows in [`storm.rig`](../scenarios/storm.rig), on the same 149 machines?
+
+## Scoped trains
+
+**The median halved, to 16 s, but the p99 rose from 83 s to 130, and the run has no complete verdict.** This is [one run](fleet/storm-scoped-a4e13ddc.html) of `a4e13ddc`. Each run gets other machines, and these lost more time to their hypervisor: 11% for the mean return.
+
+| Mbit/s down and up | trains | median | before | p99 | before | floor, p99 | target |
+|---|---|---|---|---|---|---|---|
+| 300 and 100 | 65 | 15 | 33 | 132 | 78 | 0.4 | 3 |
+| 100 and 20 | 184 | 13 | 35 | 123 | 91 | 1.2 | 4 |
+| 20 and 5 | 251 | 11 | 34 | 134 | 84 | 5.8 | 7 |
+| 5 and 1.5 | 119 | 21 | 35 | 132 | 80 | 27 | 20 |
+
+The other 81 trains had scopes with over 6% of the writes. Nine trains in ten were current within 68 s.
+
+**The depots are still the limit.** All of the 14 slowest trains were at `depot-16`, whose machine lost 45% of its time to the hypervisor, the most of the storm's 18. They became current only after the fleet had stopped writing. So a depot that is short of cores does not just finish late. It can fail to finish at all, while its trains' other depots have cores to spare. It quotes no queue, so none of them moved.
+
+| CPU-seconds from 618 to 738 s | a depot of the storm | before | another depot |
+|---|---|---|---|
+| the bulk lane, which filters backlogs and makes the index | 98 | 139 | 35 |
+| the live lane | 28 | | 34 |
+| the collector | 13 | 32 | 7 |
+| all | 212 | 270 | 156 |
+
+The other depots' column shows how much is not the storm's: they took 1.3 cores then, and 0.7 before it. That is the time at which the store first flushes and the machines are fullest. The rig itself took 0.4 core of each machine. [The index's own page](range-index.md) has the profiles.
+
+**The report marks promises 1 and 4 as broken, because we stopped two machines too early.** After the last write, each depot exports the scope of each of its trains for the comparison. Two were still in that phase after 200 s, and we needed the machines' budget for the next run. So `depot-36` and `depot-39` have no final record, and 39 trains have nothing to be compared with. We did not show that those two depots had settled. The other 2,398 replicas had every last write within 17 s, the other comparisons were equal, and no read showed a hole or a false `current`.
+
+Before this run we wasted six minutes of the machines, by giving the rig a start time that had already passed.
