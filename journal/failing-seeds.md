@@ -8,7 +8,7 @@ During the work on release 0.5.0, a running sweep of 23 commits failed 7 of 9,00
 
 While scopes, files and counters were added, the running sweep failed 3 of 12,300 seeds, and a run of CI failed one more. Three of the four were older than that work, and are fixed. Then 3,000 seeds passed on 2f94b811. None of those has scoped trains, files or counters. [Fleets with scoped trains](scoped-uploads.md) have sweeps of their own, and are not yet among CI's fresh seeds.
 
-A later set of sweeps, from 42294490 to a4e13ddc, failed 6 of 4,100 seeds. They were 3 of 1,500 with `--counters`, 1 of 1,500 with `--scopes`, 1 of 600 with `--damage` and 1 of 500 with `--files`. Two were wrong answers, which are fixed, and one was an audit's mistake. The other three are below.
+A later set of sweeps, from 42294490 to a4e13ddc, failed 6 of 4,100 seeds. They were 3 of 1,500 with `--counters`, 1 of 1,500 with `--scopes`, 1 of 600 with `--damage` and 1 of 500 with `--files`. Two were wrong answers, which are fixed, and one was an audit's mistake. The other three are below. On f7b9dd67, 1 of 1,760 scoped seeds then failed, and just before it none of 400 with `--damage`.
 
 ## Open
 
@@ -16,6 +16,7 @@ A later set of sweeps, from 42294490 to a4e13ddc, failed 6 of 4,100 seeds. They 
 |---|---|---|
 | 6125b97f | `--seed 691387439685` | A train that lacks 499 writes is `current` only 65 s after healing. The seed's links have a socket window of 256 bytes and 100 ms of latency, and its depot reads 100 bytes at a time. The train gets a block of about 550 bytes each 130 ms while clients go on writing, and spends over 20 s in its depot's queue. It looks elsewhere meanwhile, but the other depot has only a snapshot. As in 296627714291 below, we found no fault in the product, and left the seed's limits as they are. |
 | 42294490 | `--counters --seed 964824514487` | The only depot that was ever `current` is cloned. Each copy learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. It looks like 361562434389 below. |
+| f7b9dd67 | `--scopes --damage --seed 908095572642` | A stranded train stops saying so once its writes have been reissued ([N823](bugs/N823-stranded-train-stops-saying-so.md)). |
 | a4e13ddc | `--damage --seed 245121453911` | Beside two copies of a depot, no sound replica is left. `accept-loss` makes one copy sound, but it then begins a roll call because of the other, and all are `restoring` again. The simulated operator never runs the command twice. |
 | a4e13ddc | `--files --seed 964144001833` | Two restored trains miss the minute under load, and converge afterwards. Their depots' logs are cut ahead of them, and one's snapshot is interrupted again and again on a link of 0.4 Mbit/s. We did not find why. |
 | a commit that was not kept | `--scopes --seed 707605688650` | A fleet's only depot has a new disk, and is then rolled back to an image of its first. Its trains list only the dead disk, and one's roll call waits for that disk for ever, because a depot does not believe trains about depots. This is the cause of 954645070126 below. |

@@ -104,7 +104,7 @@ Half of the scoped runs now restart trains with other ranges at random. The simu
 
 The simulated clients had asked for `latest` outside the scope whenever a train was restoring, so no run had met the refusal of a blind `keep` write, or a `keep` write on a new disk. They now send `keep`, and ask for `latest` only after a refusal, which must come from a restoring train.
 
-With these changes, 1 of 1,000 fresh seeds with `--scopes` failed, by a mistake of the audit, and none of 500 with `--damage` too. A run of 100 with `--store` was stopped after about 30, all clean. That is far from the 10,000 that we want, so scoped seeds are still not among CI's fresh ones. Sweeps of other work at the same time had three scoped seeds [stay `restoring`](failing-seeds.md#open) beside a copied or rolled-back disk, which plain seeds do too.
+With these changes, 1 of 1,000 fresh seeds with `--scopes` failed, by a mistake of the audit, and none of 500 with `--damage` too. A run of 100 with `--store` was stopped after about 30, all clean. On f7b9dd67, none of 700 with `--revocations` and none of 60 with `--files` failed, and 1 of 1,000 with `--damage` did ([N823](bugs/N823-stranded-train-stops-saying-so.md)). That is far from the 10,000 that we want, so scoped seeds are still not among CI's fresh ones. Sweeps of other work at the same time had three scoped seeds [stay `restoring`](failing-seeds.md#open) beside a copied or rolled-back disk, which plain seeds do too.
 
 ## What is left
 
