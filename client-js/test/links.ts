@@ -45,10 +45,10 @@ const isWrite = ({ method, url }: IncomingMessage) => method === "PUT" || (metho
 export class Wifi extends Link {
   /** How many writes have reached a replica. */
   writes = 0;
-  #loss?: { what: "request" | "answer"; done: () => void };
+  #loss?: { what: "request" | "answer"; done: () => void; fromWrite: number };
 
   protected readonly server = createServer((asked, answer) => {
-    const loss = isWrite(asked) ? this.#loss : undefined;
+    const loss = isWrite(asked) && this.writes >= (this.#loss?.fromWrite ?? 0) ? this.#loss : undefined;
     const lose = () => {
       this.#loss = undefined;
       this.leadTo(undefined);
@@ -67,8 +67,8 @@ export class Wifi extends Link {
     asked.pipe(passed.on("error", () => answer.destroy()));
   });
 
-  /** The tablet goes out of range during its next write. It resolves then. */
-  loseNext(what: "request" | "answer"): Promise<void> {
-    return new Promise((done) => (this.#loss = { what, done }));
+  /** The tablet goes out of range during its next write, after any that it is to make first. It resolves then. */
+  loseNext(what: "request" | "answer", writesFirst = 0): Promise<void> {
+    return new Promise((done) => (this.#loss = { what, done, fromWrite: this.writes + writesFirst }));
   }
 }

@@ -49,6 +49,35 @@ test("an unanswered edit goes through no other replica, and holds up only its ow
   assert.deepEqual(await valuesOf(crew.jobsAt(depot), "J1"), { bolts: [2] });
 });
 
+test("a delete removes the tablet's own earlier values, though it spares one that was hidden", patiently, async (t) => {
+  const crew = await railway.tabletFor(t);
+  const office = crew.jobsAt(depot);
+  const tab = await crew.open();
+  crew.wifi.leadTo(undefined);
+  await tab.evaluate(async () => {
+    await jobs.put("J1", { kind: "crack" });
+    await jobs.patch("J1", { status: "fixed" });
+  });
+  const lost = crew.wifi.loseNext("request", 1);
+  crew.wifi.leadTo(train);
+  await lost;
+  await railway.settle();
+  await office.patch("J1", { status: "unsafe" });
+  await office.put("J2", {});
+  crew.wifi.leadTo(depot);
+  await untilCount(tab, { _id: "J2" });
+  await untilQueue(tab, "uncertain");
+  // Once this is delivered, the tablet has also asked whether its copy shows the put.
+  await takeBolt(tab, "J3");
+  await untilQueue(tab, "uncertain");
+
+  await tab.evaluate(() => jobs.get("J1").then(() => jobs.delete("J1")));
+  await railway.settle();
+  crew.wifi.leadTo(train);
+  await untilStatus(tab, { pending: 0 });
+  assert.deepEqual(await valuesOf(office, "J1"), { status: ["unsafe"] });
+});
+
 test("a tablet that leaves its train in a tunnel goes on at the depot", patiently, async (t) => {
   const crew = await railway.tabletFor(t);
   const office = crew.jobsAt(depot);

@@ -1,13 +1,13 @@
 // The copy and the queue, in memory. Every change is made in the database first, and each tab then reads it from there.
 
-import type { State } from "../types.js";
+import type { State, Tag } from "../types.js";
 import { Copy, type Page, type Pages } from "./copy.js";
 import { type Database, isFull, type Revised, type Work } from "./database.js";
 import { type Edit, isUndelivered, isUnderWay, type RecordKey, textOf } from "./edit.js";
 import { FileShelf } from "./shelf.js";
 import type { Trouble } from "./types.js";
 import type { Vault } from "./vault.js";
-import { type Part, type Version, versionOf, withEdits } from "./view.js";
+import { type Part, type Version, versionOf, withEdits, withoutSparing } from "./view.js";
 import { Bell, inTurn } from "./waiting.js";
 
 export interface Header {
@@ -65,6 +65,7 @@ export class LocalStore {
   readonly #inTurn = inTurn();
   #revision = 0;
   #parts?: Map<string, Part[]>;
+  #ownTags?: Set<Tag>;
 
   constructor(
     private readonly name: string,
@@ -107,7 +108,9 @@ export class LocalStore {
   shown(key: RecordKey, lastSequence = Infinity): Version {
     const copied = versionOf(key.id, this.copy.recordsOf(key.collection).get(key.id));
     const parts = this.parts.get(textOf(key))?.filter(({ edit }) => edit.sequence <= lastSequence);
-    return parts ? withEdits(copied, parts, this.header.copyNumber, this.user) : copied;
+    if (!parts) return copied;
+    this.#ownTags ??= new Set([...this.edits.values()].flatMap(({ writes }) => writes.flatMap(({ tags }) => tags)));
+    return withoutSparing(this.#ownTags, withEdits(copied, parts, this.header.copyNumber, this.user));
   }
 
   /** Runs a task on the latest state, while no tab changes it. */
@@ -165,7 +168,7 @@ export class LocalStore {
     this.copy.replay(pages, header.pages);
     if (!since) this.edits.clear();
     for (const edit of edits.sort((one, other) => one.sequence - other.sequence)) this.edits.set(edit.sequence, edit);
-    if (edits.length) this.#parts = undefined;
+    if (edits.length) this.#parts = this.#ownTags = undefined;
     [this.header, this.#revision] = [header, row.revision];
     return true;
   }

@@ -45,6 +45,15 @@ export function withEdits(version: Version, parts: Part[], copyNumber: number, u
   return { ...version, record: { ...version.record, pending: parts.some(({ edit }) => isUndelivered(edit)) } };
 }
 
+/** The tablet's own writes may be newer than an edit's basis, but they are never what that edit hides from its user. */
+export function withoutSparing(ownTags: ReadonlySet<Tag>, { exists, record }: Version): Version {
+  const spared = record.basis.spared.map(([field, tags]): [string, Tag[]] => [
+    field,
+    tags.filter((tag) => !ownTags.has(tag)),
+  ]);
+  return { exists, record: { ...record, basis: { ...record.basis, spared } } };
+}
+
 /** The record as a replica would show it after the write, but for its tag and for any new conflict. */
 function applied(record: OfflineRecord<Body>, write: Write, sequence: number): OfflineRecord<Body> {
   const body = new Map(Object.entries(record.body));
