@@ -3,10 +3,12 @@
 Each *count* is a batch that makes a record and adds another power of four to a counter, so a digit says how often it was applied.
 A *report* sets a field that all tablets share. Each edit has a *mark*, which is a text that no other has.
 """
+import atexit
 from collections import defaultdict
 
 from common import *
 from harness.launcher import real_popen
+from strict_faults import FAULT_SETS
 
 SCOPE, DIGITS = ["edits", "reports", "tallies"], 20
 
@@ -26,6 +28,7 @@ class TabletClients:
         settings = dict(client=str(HOME / "client-js"), chromium=shutil.which("chromium"), port=self.port, urls=list(self.urls),
                         tokens=list(run.crew.values()), scope=SCOPE, digits=DIGITS)
         self.process = real_popen(["node", Path(__file__).with_name("tablets.mjs"), encode(settings)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+        atexit.register(lambda: self.process.stdin.close() or self.process.wait(30))
         thread(self.listen)
         need(self.ready.wait(120), "the tablets did not start")
         run.loop(lambda _: print("work" if run.writing else "rest", file=self.process.stdin) or 0.5)
@@ -65,7 +68,13 @@ class TabletRules:
 
     def lost_disks(self, mark, disks):
         """The replicas to which the edit was sent, and that have had another disk since."""
-        return {x["node"] for x in self.sent[mark] if x["disk"] != disks[x["node"]]}
+        return {x["node"] for x in self.sent[mark] if x["disk"] != disks[x["node"]] or self.was_being_replaced(x)}
+
+    def was_being_replaced(self, sent):
+        """A disk's number rises when the old one is killed, but a request is for the old one until the new one serves."""
+        earlier = [e for e in self.of["fault"] + self.of["fault-end"] if e["node"] == sent["node"] and e["t1"] < sent["t1"]]
+        last = max(earlier, key=lambda e: e["t1"], default={})
+        return last.get("kind") == "fault" and last["what"] in FAULT_SETS["disks"]
 
     def may_be_lost(self, mark, disks):
         """A depot holds what it saves, so the tablet lets that go. It may still have been the only copy."""
