@@ -6,6 +6,7 @@ Each write to those two has a number of its own.
 from collections import defaultdict
 
 from common import *
+from strict_faults import FAULT_SETS
 
 TRACED, PAGE = 120, 7
 COLLECTIONS = ["graded", "signed", "traced/0..4"]  # a scoped train's part
@@ -115,7 +116,8 @@ class CollectionRules:
         for e in self.of["trace"]:
             self.traces[e["id"]].append(e)
             due = 421 if e["is_outside"] and e["op"] != "put" else 200
-            self.must("B14 D93 a write is taken, unless it needs an outside record", e["status"] in (0, due) or self.may_refuse(e) or due == 421 and self.may_lack_rules(e), e)
+            may_differ = due == 421 and self.may_lack_rules(e) and (e["status"] == 200 or judge.is_restoring(e))
+            self.must("B14 D93 a write is taken, unless it needs an outside record", e["status"] in (0, due) or self.may_refuse(e) or may_differ, e)
         self.check_histories()
 
     def may_refuse(self, e):
@@ -123,9 +125,13 @@ class CollectionRules:
         return (e["user"] or must_check_record) and self.judge.is_restoring(e) or self.judge.lacks_room(e)
 
     @staticmethod
-    def may_lack_rules(e):
-        """Rules take effect as a replica learns of them, and an empty or old disk has to learn again."""
-        return e["disk"] and e["state"] in ("restoring", None)
+    def may_lack_record(e):
+        return e["disk"] and not e["user"] and e["state"] in ("restoring", None)
+
+    def may_lack_rules(self, e):
+        """An empty disk takes an anonymous token's writes before it has the rules. The backups and copies have them."""
+        replaced = [x["what"] for x in self.of["fault"] if x["node"] == e["node"] and x["t1"] < e["t1"] and x["what"] in FAULT_SETS["disks"]]
+        return self.may_lack_record(e) and replaced[-1:] == ["wipe"]
 
     def check_schema(self):
         for e in self.of["rules"]:
@@ -147,7 +153,7 @@ class CollectionRules:
         for e in (e for e in self.of["sign"] if e["status"] in (0, 200) and e["verb"] != "DELETE"):
             tried[e["id"]].append(e)
             made[e["id"]] += [e] * (e["status"] == 200)
-        unruled = {e["id"] for e in self.of["sign"] if e["status"] in (0, 200) and self.may_lack_rules(e)}
+        unruled = {e["id"] for e in self.of["sign"] if e["status"] in (0, 200) and (self.may_lack_rules(e) or e["verb"] == "PUT" and self.may_lack_record(e))}
         for e in (e for e in signs if e["id"] not in unruled):
             if e["verb"] == "DELETE":
                 self.must("D108 every delete gets 409", e["status"] == 409, e)

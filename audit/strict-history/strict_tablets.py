@@ -64,7 +64,7 @@ class TabletRules:
         for rest in self.of["tablets-rest"]:
             self.check_rest(rest)
         for e in self.of["tablet-look"]:
-            self.check_counts(e["tablet"], contents(e["records"]), e["t1"], self.of["tablets-rest"][-1]["disks"], "D106 a tablet shows each of its edits once", "")
+            self.check_counts(e["tablet"], contents(e["records"]), e["t1"], "D106 a tablet shows each of its edits once", "")
 
     def lost_disks(self, mark, disks):
         """The replicas to which the edit was sent, and that have had another disk since."""
@@ -76,15 +76,17 @@ class TabletRules:
         last = max(earlier, key=lambda e: e["t1"], default={})
         return last.get("kind") == "fault" and last["what"] in FAULT_SETS["disks"]
 
-    def may_be_lost(self, mark, disks):
-        """A depot holds what it saves, so the tablet lets that go. It may still have been the only copy."""
-        return any("depot" in node for node in self.lost_disks(mark, disks))
+    def may_be_lost(self, mark):
+        """A depot holds what it saves, so the tablet lets that go. Until the fleet next rests, that may be the only copy."""
+        sent = max((x["t1"] for x in self.sent[mark]), default=0)
+        disks = next((rest["disks"] for rest in self.of["tablets-rest"] if rest["t1"] > sent), None)
+        return disks and any("depot" in node for node in self.lost_disks(mark, disks))
 
-    def check_counts(self, tablet, found, t, disks, rule, queued):
+    def check_counts(self, tablet, found, t, rule, queued):
         for e in (e for e in self.of["tablet-count"] if e["tablet"] == tablet and e["t1"] < t):
             tally, digit = divmod(e["n"], DIGITS)
             times = found.get(("tallies", f"{tablet}.{tally}"), [{}])[0].get("sum", 0) >> 2 * digit & 3
-            may_lack = e["mark"] in queued or self.may_be_lost(e["mark"], disks)
+            may_lack = e["mark"] in queued or self.may_be_lost(e["mark"])
             self.must(rule, times == 1 or times == 0 and may_lack, t, e, times, self.sent[e["mark"]][-2:])
             if queued:
                 self.must("D106 a tablet's batch is saved whole", bool(times) == (("edits", e["mark"]) in found), e, times)
@@ -92,7 +94,7 @@ class TabletRules:
     def check_rest(self, rest):
         found, queued = contents(rest["export"]), str([e["queue"] for e in rest["tablets"]])
         for e in rest["tablets"]:
-            self.check_counts(e["tablet"], found, rest["t1"], rest["disks"], "D106 an edit is applied once, or is still queued", queued)
+            self.check_counts(e["tablet"], found, rest["t1"], "D106 an edit is applied once, or is still queued", queued)
             self.must("D106 a copy ends equal to the export", e["queue"] or contents(e["records"]) == found, e["tablet"], e["status"])
             blocked = set()
             for edit in e["queue"]:
@@ -103,5 +105,5 @@ class TabletRules:
         reports = [e for e in self.of["tablet-report"] if e["t1"] < rest["t1"]]
         for e in reports:
             body, conflicts = found.get(("reports", e["id"]), ({}, []))
-            may_lack = any(x.get("seen") == e["mark"] for x in reports) or e["mark"] in queued or self.may_be_lost(e["mark"], rest["disks"])
+            may_lack = any(x.get("seen") == e["mark"] for x in reports) or e["mark"] in queued or self.may_be_lost(e["mark"])
             self.must("D106 an edit replaces only what its user saw", e["mark"] in (body.get("status"), *conflicts) or may_lack, e, self.sent[e["mark"]][-2:])
