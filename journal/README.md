@@ -163,5 +163,6 @@ What older pages call a *removal* is now a tombstone.
 - [Tests changed since aee9440a, judged](changed-tests/since-aee9440a.md)
 - [The promise checks since aee9440a](checks/since-aee9440a.md)
 - [Tests changed since 42294490, judged](changed-tests/since-42294490.md), and [a second judge's verdicts](changed-tests/since-42294490-verdicts.md)
+- [The promise checks since 42294490](checks/since-42294490.md)
 - [Tests changed since d8a37b6d, judged](changed-tests/since-d8a37b6d.md), and [those since dee485f8](changed-tests/since-dee485f8.md)
 - [The checks against the promises](checks)

@@ -80,7 +80,7 @@ class TabletRules:
         """A depot holds what it saves, so the tablet lets that go. Until the fleet next rests, that may be the only copy."""
         sent = max((x["t1"] for x in self.sent[mark]), default=0)
         disks = next((rest["disks"] for rest in self.of["tablets-rest"] if rest["t1"] > sent), None)
-        return disks and any("depot" in node for node in self.lost_disks(mark, disks))
+        return disks and any("depot" in x["node"] and x["disk"] != disks[x["node"]] for x in self.sent[mark])
 
     def check_counts(self, tablet, found, t, rule, queued):
         for e in (e for e in self.of["tablet-count"] if e["tablet"] == tablet and e["t1"] < t):

@@ -24,3 +24,28 @@ Runs with many changes of scope failed the earlier judge, and we traced both fai
 
 - **An old copy also changes the scope.** A train that is put back on a copy with other ranges fetches its scope again. The judge did not know, took the emptied store's map for all that the train had ever held, and called a rightly replaced value lost.
 - **Places in a feed cannot be compared across a change of scope.** The feed begins again, and then gives writes that the train had held but the earlier feed had not reached. The judge took those for later arrivals. It now compares places only between two resets, and only for trains whose scope changes.
+
+## The new outside checks
+
+A second model read all of the above, and the excuses of the new checks for `replaces`, rules and tablets. It accepted the two looser changes, and found three excuses wider than the manual.
+
+| excuse | what followed |
+|---|---|
+| A write with `replaces` may get 503 during a refill. | The manual now says so. |
+| A tablet's edit may be lost if its depot's disk was ever replaced. | The disk must be replaced before the fleet next rests. |
+| A write at any `restoring` new disk is not held to the rules. | It must be an anonymous token's, on an empty disk. An old disk may still take a put to an append-only record that it lacks. |
+
+One later change is looser. A tablet's request that is sent while a disk is being replaced counts as sent to the old disk, so the edit may stay uncertain. The second model had us keep that out of the excuse for lost edits. [The checks' page](../checks/since-42294490.md) has the run that it had failed.
+
+## Others' changes
+
+The model that wrote the outside checks read these diffs, and ran nothing.
+
+| change | verdict |
+|---|---|
+| `Revert` allows a conflict only after a probe. Simulated clients send `keep` writes outside a scope while `restoring`. `EveryRouteTest` walks history. | They are stricter. |
+| `StorageAudit` allows rows outside the scope in slices from before a start. | It is looser, as a narrowed scope needs. It also skips trains whose scope never changed. |
+| `StorageAudit` lets a scoped train's log drop another writer's settled write. | It is looser, and matches the manual: a scoped train is no copy. |
+| `Nemesis` does not revert a scoped train that is down or changing its scope. | We accept it, but a revert in the middle of a change is untested. |
+| `StrandedTrainTest` lets the lost write leave the log first. | The old set-up lives on in two new tests, with a better outcome. |
+| `IdempotencyRecordFileTest`, `WebSocketsTest`, `silent_and_surplus_connections`, `StragglersTest`, `MergeModelTest`, `OpenApiIT` and the clients' tests of options | They follow new limits, layouts or calls, and are as strict. |
