@@ -55,7 +55,7 @@ The overload fed itself in two ways.
 
 **Silences split the tree, and links between trees are near.** Each depot then told all the others whom it had stopped hearing, and each of them relayed those depots' targets. Our wrong guess was that lost links were the cause. The second row answered only that, and it recovered with 40 depots. But with 60 the flood began before any link was lost.
 
-A depot that is behind gains nothing from more targets until it is about to be `current`. So it reports no silences on links without a stream, and its peers there send it targets only every 4 s, or never if they share its tree. They send the rest once it says `current`. The price is that it can say so for a round trip while it lacks the writes of a depot to which it has no working link. That needs a stalled tree, or a target that is under 4 s old in another tree.
+A depot that is behind gains nothing from more targets until it is about to be `current`. So it reports no silences on links without a stream, and its peers there send it targets only every 4 s, or never if they share its tree. They send the rest once it says `current`. The price is that it can say so for a round trip while it lacks the writes of a depot to which it has no working link. That needs a stalled tree, or a target that is under 4 s old in another tree, and it is open as [N841](bugs/N841-current-for-a-round-trip-before-a-relayed-target.md).
 
 We rejected relaying nothing on links between trees, since only they carry a target along a chain of depots.
 
@@ -79,7 +79,7 @@ A larger run then spent about half of its time in `FullMesh`, which read every p
 
 ## Room to grow
 
-**We still have no figure for 250 depots.** The harness holds the whole fleet in one process, and we had 11 GB of heap. Every depot keeps each other depot's list of links, its entry and its report, so the harness's memory grows with the cube of their number.
+**In the calm, 250 depots with 10,000 writers stay `current`, with the median loop at 13% of a core.** That is one run of 6 s. The harness holds the whole fleet in one process, and the last row needed a larger heap than the others' 11 GB, so it had 60. Every depot keeps each other depot's list of links, its entry and its report, so the harness's memory grows with the cube of their number.
 
 | depots | writers | linking: a depot's loop, and its bytes | calm: the loop, and messages a second |
 |---|---|---|---|
@@ -87,11 +87,11 @@ A larger run then spent about half of its time in `FullMesh`, which read every p
 | 120 | 4,800 | linked | 4 to 5%, 277 to 328 |
 | 120 | 10,000 | 0.6 s, 2.8 MB | 6 to 7%, 265 to 356 |
 | 200 | 10,000 | 1.1 s, 6.2 MB | The heap ran out in the first 2 s of writes. |
-| 250 | 10,000 | It was stopped while linking, with 8 GB in use, before the change to `FullMesh`. | |
+| 250 | 10,000 | 2.3 s, 9.1 MB | 13%, 611 to 627, after 16% and 652 in the first 2 s |
 
-All replicas were `current` in every sample of the first three rows, which cover only 4 to 6 s each. Twice the third row would be about 14% at 250 depots, against a target of 20%, but that is an extrapolation. The harness has no sockets, and the real depot below spends 13% on its loop with 39 trains and two peers. Messages in trouble were counted only with 40 and 60 depots, where they peaked at 2.7 and 1.5 times the calm.
+All replicas were `current` in every sample of the runs that finished, which cover only 4 to 6 s each. The target for a loop is 20%. Among 250, the depot with real trains took 15 to 18%, after 23% in the first 2 s. The harness has no sockets, and the real depot below spends 13% on its loop with 39 trains and two peers. Messages in trouble were counted only with 40 and 60 depots, where they peaked at 2.7 and 1.5 times the calm.
 
-The run to make is `simulate load --depots=250 --writers=10000 --parallel`, with perhaps 32 GB. Two things still look too large for that size. Links that are near for a few seconds after a start each send fingerprints of all heads. And each depot's report lists all the others.
+The last row is `simulate load --depots=250 --writers=10000 --seconds=6 --every=2 --parallel` at 7706efa0. No fault has been tried at that size. Two things still look too large for that size. Links that are near for a few seconds after a start each send fingerprints of all heads. And each depot's report lists all the others.
 
 ## The calm cost
 

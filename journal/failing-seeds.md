@@ -16,6 +16,7 @@ A later set of sweeps, from 42294490 to a4e13ddc, failed 6 of 4,100 seeds. They 
 |---|---|---|
 | 6125b97f | `--seed 691387439685` | A train that lacks 499 writes is `current` only 65 s after healing. The seed's links have a socket window of 256 bytes and 100 ms of latency, and its depot reads 100 bytes at a time. The train gets a block of about 550 bytes each 130 ms while clients go on writing, and spends over 20 s in its depot's queue. It looks elsewhere meanwhile, but the other depot has only a snapshot. As in 296627714291 below, we found no fault in the product, and left the seed's limits as they are. |
 | 42294490 | `--counters --seed 964824514487` | The only depot that was ever `current` is cloned. Each copy learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. It looks like 361562434389 below. |
+| ead1b084 | `--seed 685781989508` | The same: `depot-1` is the only depot that was ever `current`, and is cloned twice. All stay `restoring` with equal data, and the simulated operator runs no `accept-loss`. |
 | f7b9dd67 | `--scopes --damage --seed 908095572642` | A stranded train stops saying so once its writes have been reissued ([N823](bugs/N823-stranded-train-stops-saying-so.md)). |
 | a4e13ddc | `--damage --seed 245121453911` | Beside two copies of a depot, no sound replica is left. `accept-loss` makes one copy sound, but it then begins a roll call because of the other, and all are `restoring` again. The simulated operator never runs the command twice. |
 | a4e13ddc | `--files --seed 964144001833` | Two restored trains miss the minute under load, and converge afterwards. Their depots' logs are cut ahead of them, and one's snapshot is interrupted again and again on a link of 0.4 Mbit/s. We did not find why. |

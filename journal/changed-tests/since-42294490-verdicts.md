@@ -10,7 +10,7 @@ A model that wrote none of the code or tests made these verdicts, by reading the
 | A tablet's lost edit | It passed if its depot's disk was replaced at any later time. | The disk must be replaced before the fleet next rests. A request to a dead depot saved nothing, and must excuse no loss. |
 | `may_lack_rules` | It covered users' tokens and old disks, and any status in place of a 421. | An anonymous token and an empty disk, except for a put to an append-only collection. |
 
-None of these was mended at ead1b084. We read a draft that narrows the last two, and accepted it but for the dead depot.
+All of these were mended by f6634d6d. A third model read the result: the manual now names `replaces`, `may_be_lost` needs a disk that was replaced before the next rest and leaves out a dead depot, and `may_lack_rules` needs a wiped disk.
 
 ## Looser, and accepted
 
