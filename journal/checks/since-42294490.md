@@ -42,12 +42,13 @@ No run lost a write or applied one twice.
 | 80021 | 315e1275 | `applications --tablets --rules --scoped` | plain, disks, power | It passed. |
 | 80022 | 315e1275 | `run`, with neighbours | plain, damage, power | It passed, with 3,982 writes. The only damage that was drawn was to an outbox. |
 | 80023 | 315e1275 | `check-bad-depots`, 8 replicas from 7f750409, depots first | upgrade | It passed, and kept all 2,537 batches. |
+| 80024 | f6634d6d | `applications --tablets`, after the last change to the client | plain, disks | It passed, with 441 edits. |
 
 We also sent about 150 requests by hand to `replaces`, rules and history, many with bad input. On a fleet that was half of 7f750409, 1,500 writes, of which half had `replaces`, left equal digests and exports, and rules got 409 until the last upgrade.
 
 ## What was not run
 
 - The runs of `backlogs` found only three files of the index each. None was cut short, and we did not prove that the depot read them.
-- Tablets had no files, refused edits, revoked tokens or killed browsers. Nobody tried the crews' application by hand.
+- Tablets had no deletes, files, refused edits, revoked tokens or killed browsers. Nobody tried the crews' application by hand.
 - History was not checked with wrong clocks, damage or `accept-loss`.
 - Nothing ran with PostgreSQL, reverted machines or thousands of subscribers. Of `check-bad-depots`, only the upgrade ran, and `check-history` and `check-exactly` did not run.
