@@ -7,6 +7,39 @@
 1. The scoped storm was bound by its depots' filtering. With the index of key ranges, is it bound by the trains' links? [`storm-scoped.rig`](../scenarios/storm-scoped.rig) gets the same 100 machines of 8 cores.
 2. In the full storm, a machine's connected trains cost more than its returning ones. How much of their saving shows in [`storm.rig`](../scenarios/storm.rig), on the same 149 machines?
 
+## Full trains
+
+**`storm.rig` kept every promise for the second time. Its depots are much steadier, but its trains are no quicker: the median is 12 s and the p99 65 s, against a target of 20.** This is [one run](fleet/storm-2400-4f16a9b0.html) of `4f16a9b0`. Each run gets other machines, so differences of a tenth mean nothing.
+
+| | `4e555bda` | `4f16a9b0` | target |
+|---|---|---|---|
+| seconds to current: median, nine in ten, p99 | 11.1, 22, 72 | 12.4, 27, 65 | p99 20 |
+| the floor that the links set, p99 | 9.6 | 9.4 | |
+| seconds until own writes are safe: median, p99 | 1.1, 7.1 | 1.3, 8.0 | p99 3 |
+| lag p99 in seconds: calm, storm | 0.9, 2.7 | 1.5, 2.7 | storm 2 |
+| the longest that a depot was not current, in seconds | 3.9 | 1.4 | |
+| lines on stragglers in the depots' logs | about 1,900 | 71 | |
+| cores when calm: a depot, a train | 0.46, 0.12 | 0.46, 0.11 | 0.25, 0.07 |
+| the median machine's busy share in the storm | 67% | 67% | |
+
+The calm lag rose, as [the longer rest between live batches](calm-train.md) should make it, though by more than the 0.2 s that one machine had shown. No depot heard more than 75 verdicts from depots, so the restarting streams of [an earlier run](depots-share-of-the-storm.md#what-a-fleet-of-2400-showed-afterwards) did not recur.
+
+**The tail still belongs to machines that did not get their cores.** Each of the 14 slowest trains was on one that was 88 to 93% busy, and lost 13 to 30% of its time to the hypervisor. A return cost 28 CPU-seconds among the slowest tenth, and 17 among the rest.
+
+| CPU-seconds of the whole process, from 618 to 738 s | how many on a machine | each |
+|---|---|---|
+| a returning train | 4.7 | 42 |
+| a connected train | 11 | 24 |
+| a depot of the storm | 0.1 | 114 |
+| the rig | 1 | 44 |
+
+These count threads that have ended, so they cannot be held against [the last run's table](fleet-with-scopes.md#where-the-time-goes), which is by thread. Two things stand out.
+
+- **A connected train took 0.20 core during the storm, against 0.11 just before it.** The returning trains' uploads add only about a seventh to its writes in that time. We suppose that the rest is the store's first flush, which every train reaches after about as long, and cores that are slower when full. We did not separate them.
+- **A returning train spent 42 CPU-seconds, of which only 17 to 28 came before `current`.** So work that one train has put off competes with the returns of others on its machine. Real trains have cores of their own, and would not meet that.
+
+We had guessed that the rig's own process took a third of a machine's busy time. It is under a tenth.
+
 ## Scoped trains
 
 **The median halved, to 16 s, but the p99 rose from 83 s to 130, and the run has no complete verdict.** This is [one run](fleet/storm-scoped-a4e13ddc.html) of `a4e13ddc`. Each run gets other machines, and these lost more time to their hypervisor: 11% for the mean return.
