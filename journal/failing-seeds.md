@@ -14,6 +14,7 @@ A later set of sweeps, from 42294490 to a4e13ddc, failed 6 of 4,100 seeds. They 
 
 | commit | options | what happens |
 |---|---|---|
+| f6634d6d | `--scopes --seed 998404978778` | The audit is mistaken in saying "train-1 is stranded by no fault". The only depot was wiped, and the train gave it 15 lost writes back as parcels, which it parked. `accept-loss --force` reissued them. A second later the audit ran, when the depot had dropped the originals and had yet to admit the copies. `LossAudit` counts a copy that is logged or that can never be admitted, but not one that is about to be. We printed every disk's share of those writes, and all 15 copies were logged within 15 s. That check is older than 8cb8fa64 and 7a322206. The seed passes with only [a correction of the audit](attempts/stranded-audit-counts-parked-copies.patch), which has no scripted test and no second judge, and so is not merged. |
 | 6125b97f | `--seed 691387439685` | A train that lacks 499 writes is `current` only 65 s after healing. The seed's links have a socket window of 256 bytes and 100 ms of latency, and its depot reads 100 bytes at a time. The train gets a block of about 550 bytes each 130 ms while clients go on writing, and spends over 20 s in its depot's queue. It looks elsewhere meanwhile, but the other depot has only a snapshot. As in 296627714291 below, we found no fault in the product, and left the seed's limits as they are. |
 | 42294490 | `--counters --seed 964824514487` | The only depot that was ever `current` is cloned. Each copy learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. It looks like 361562434389 below. |
 | ead1b084 | `--seed 685781989508` | The same: `depot-1` is the only depot that was ever `current`, and is cloned twice. All stay `restoring` with equal data, and the simulated operator runs no `accept-loss`. |
