@@ -10,6 +10,8 @@ While scopes, files and counters were added, the running sweep failed 3 of 12,30
 
 A later set of sweeps, from 42294490 to a4e13ddc, failed 6 of 4,100 seeds. They were 3 of 1,500 with `--counters`, 1 of 1,500 with `--scopes`, 1 of 600 with `--damage` and 1 of 500 with `--files`. Two were wrong answers, which are fixed, and one was an audit's mistake. The other three are below. On f7b9dd67, 1 of 1,760 scoped seeds then failed, and just before it none of 400 with `--damage`.
 
+From 315e1275 on, with no change to `sync` between the batches, 1 of 3,000 plain seeds failed, and 1 of 1,400 with `--scopes`. All 300 with `--counters` passed, and all 300 with `--files`. Changes to `sync` were gathered on a branch after as few as 400 seeds each, and these sweeps tested them together, because separate sweeps of 3,000 had run the machine out of memory.
+
 ## Open
 
 | commit | options | what happens |

@@ -67,3 +67,17 @@ The other depots' column shows how much is not the storm's: they took 1.3 cores 
 **The report marks promises 1 and 4 as broken, because we stopped two machines too early.** After the last write, each depot exports the scope of each of its trains for the comparison. Two were still in that phase after 200 s, and we needed the machines' budget for the next run. So `depot-36` and `depot-39` have no final record, and 39 trains have nothing to be compared with. We did not show that those two depots had settled. The other 2,398 replicas had every last write within 17 s, the other comparisons were equal, and no read showed a hole or a false `current`.
 
 Before this run we wasted six minutes of the machines, by giving the rig a start time that had already passed.
+
+## One full train
+
+**A return has become about an eighth slower, and we have not found why.** These runs of `bench catch-up --no-digest` alternated on a quiet machine, and each passed its check of the data. That machine grew quicker from run to run, but the later commit was slower than both of its neighbours each time that it had two.
+
+| | `42294490` | `2013915a` |
+|---|---|---|
+| seconds to current | 4.87, 4.48, 4.37 | 5.75, 5.08, 4.75 |
+| the train's CPU-seconds | 18.1, 16.4, 15.8 | 21.5, 18.6, 17.6 |
+| the depot's CPU-seconds | 10.3, 9.5, 8.3 | 12.4, 10.4, 9.8 |
+| the train's clients' write p99, ms | 75, 71, 52 | 76, 64, 64 |
+| their read p99, ms | 23, 44, 17 | 23, 24, 22 |
+
+The mean return in the storm also took 17.2 CPU-seconds among the quickest nine tenths, against 14.8 before, though on other machines. We tried to bisect this on a busy machine, where single runs took 8 to 19 s and showed nothing. The commits to time on a quiet one are `89d131e1` (the live stream and the scrub), `27a19046` (rules, which changed `Key`) and `dcbce1ed` (scans, waking readers, and the start-up caches).

@@ -26,4 +26,8 @@ So `bin/test` now uses four forks on 16 cores or more, which by that replay save
 
 The suite later grew to 45 minutes, of which the simulator's module took 26. Its scripts ran on four processes without the optimising compiler, and one class kept a process busy for 16 minutes. Each test has a world of its own, so they now run side by side in one process, with that compiler. The 3,123 scripted tests then took under six minutes and 2,700 CPU-seconds, on a machine with a load of over 100.
 
+## The checks from outside, beside Maven
+
+The release's check, the short independent check and the known bugs' scripts took about six minutes after Maven had finished. They now get a clone and a build of their own, and run while Maven's first modules leave most cores idle. Those that take fixed ports run in a network namespace. The extra build and the release come first, and take a minute or two, since two Mavens must not fill one repository at once. We have not timed the old and the new order on one commit.
+
 The goal of 20 minutes for the whole of `.ci/run` is not yet met. The tests with real processes still run one module after another, since some strike by the wall clock.
