@@ -145,3 +145,57 @@ See also the [protocol](../docs/protocol.md), the [file formats](../docs/formats
 6. Kulkarni, Demirbas, Madappa, Avva and Leone, "Logical Physical Clocks", OPODIS 2014.
 7. O'Neil, Cheng, Gawlick and O'Neil, "The Log-Structured Merge-Tree", Acta Informatica, 1996.
 8. Leitão, Pereira and Rodrigues, "Epidemic Broadcast Trees", SRDS 2007.
+
+## Release 0.5.0
+
+These passages were shortened or left out when [the manual's page](../docs/architecture.md) was rewritten for release 0.5.0. They keep its thresholds and rare cases, and they supersede the sections above.
+
+- **The store is an LSM tree** on RocksDB, whose merge operator is the CRDT's merge. Applying a write reads nothing, so a backlog can be sorted on many cores. Its sorted runs are readable at once, and are merged into RocksDB when it is over.
+
+[The protocol](../docs/protocol.md#a-catch-up-from-start-to-end) follows one catch-up from start to end, and [the failure model](../docs/failure-model.md) says what may go wrong.
+
+### Glossary
+
+| term | meaning |
+|---|---|
+| depot, train | The two roles. Depots link to each other and serve trains. A train links to one depot when it can. |
+| writer | A replica, by name. |
+| map | A version vector. It describes a set of writes by its *heads*, which are the last tag of each writer. |
+| delta | The writes that a peer lacks, read from the log. |
+| snapshot | The records that a peer lacks, read from the store. A [compacted transfer](../docs/long-gaps.md) is a snapshot that is chosen because the delta would be too slow. |
+| slice, cover | A slice is a stretch of a depot's log with only a scope's writes. A scoped train's newest map is its cover, which is no copy of any write. |
+| settled | Logged by two depots, or by a fleet's only depot. |
+| parcel | Unsettled writes, with their *needs*: the map that a replica must hold before it applies them. A parcel is *parked* in the outbox until it can be *admitted* to the log. |
+| roster | The list of the fleet's members, and of each train's *contacts*: its depots and neighbours. |
+| boot | One start of a replica, until it stops. A *boot id* tells the boots of one depot apart. |
+| bootstrapped | A new or restored disk is bootstrapped once it has caught up with a depot that is. Until then its map is *incomplete*, and peers do not rely on it. |
+| near link, far link | In a fleet of ten depots or more, a link between two depots of one tree is *far* if it has no stream. All other links are *near*. |
+| share | The heads of the writes that a depot has lately logged for its own trains and clients. Far links announce shares. |
+| straggler | A depot so slow that another has stopped waiting for it, as if it were cut off. |
+| roll call | A replica that has lost its disk asks its contacts for all that they hold. |
+| feature level | A number that rises once every member supports a new rule or format. |
+
+### Invariants
+
+1. Nothing is acknowledged, shown or sent before it is fsynced. An unsettled write is also in both copies of the outbox, unless a full depot has [needed the room of one](../docs/limits.md).
+2. A tag never names two writes, whatever happens to disks.
+3. A reader sees a write only together with everything that its writer had seen.
+4. The newest map has no holes, and covers only what is on disk. The oldest map moves in the same step as each truncation of the log.
+5. The records depend only on the set of writes held.
+6. A snapshot is merged in at one instant, and never removes a local write.
+7. The state is computed whenever it is asked for, so a stalled replica cannot go on saying `current`.
+
+### Modules
+
+| package of `sync` | its job |
+|---|---|
+| `custody`, `parcel` | write the outbox, track who holds unsettled writes, and exchange and admit parcels |
+| `fork`, `forkcheck` | find and repair forks, and compare writes with a peer |
+| `idempotency` | keep copies of idempotency keys at peers, fetch them for a new disk, and decide when it doubts an unknown key |
+| `extension` | lend the links, and a few facts, to `files` |
+
+### Threads
+
+One thread, the *loop*, makes every decision in `sync`. It never blocks, because disk and heavy work go to worker queues called *lanes*. Each commit takes all waiting client writes but only a slice of any backlog, so clients never wait for a catch-up. Peers' live writes pass queued backlogs in the same way.
+
+A read of one small record runs on its request's thread. Larger reads run a few at a time, and buffer their answers in memory or a temporary file, so a slow client holds up nobody else. Threads of low priority read ahead for long scans, except during a catch-up.

@@ -1,5 +1,48 @@
 # Bugs, and what found them
 
+Each bug has a file in [bugs](bugs), whose name begins with its label. The file gives the exact conditions, and names the script or test that reproduces the bug, if there is one. `audit/known/run LABEL` runs those scripts.
+
+## The known issues
+
+This table leads from each entry of [the known issues](../docs/known-issues.md) to its files. An entry that is not here follows from a design, and has no bug's file. [The long form](known-issues-in-detail.md) has the finer conditions of each.
+
+| group | entry | files |
+|---|---|---|
+| A train's key was stolen | Writes are lost when a train returns | [S16](bugs/S16-thiefs-delete-kills-later-writes.md) |
+|  | A neighbour gives wrong answers | [S1](bugs/S1-forged-snapshot-erases-unsent-writes.md), [N362](bugs/N362-thief-answers-a-roll-call-for-another-train.md), [N363](bugs/N363-thief-frees-a-carried-write-from-its-needs.md) |
+|  | A depot gives wrong answers | [S1](bugs/S1-forged-snapshot-erases-unsent-writes.md), [N362](bugs/N362-thief-answers-a-roll-call-for-another-train.md) |
+| A depot is down | Other depots say `current` without its latest writes | [N856](bugs/N856-current-without-a-restarted-depots-write.md) |
+| You replaced or restored a disk | It answers 404 for a write that the old disk held | [W24](bugs/W24-replaced-depot-takes-the-word-of-an-offline-fellow.md) |
+|  | A depot that was rolled back waits for its own writes | [N855](bugs/N855-image-of-a-roll-call-ends-the-wait-for-own-writes.md) |
+|  | A train waits for a depot that is running | [N850](bugs/N850-roll-call-waits-for-a-forgotten-disk.md) |
+|  | A train stays `restoring` with parked writes | [N852](bugs/N852-parcels-overtake-earlier-writes.md) |
+|  | A depot goes back to `restoring` | [N31](bugs/N31-passing-train-sends-a-replaced-depot-back-to-restoring.md) |
+|  | The refill stalls after all depots have lost their disks | [N344](bugs/N344-empty-depot-has-no-room-for-a-snapshots-parcels.md) |
+|  | Updates of counters and sets get 503 | [N803](bugs/N803-empty-disk-refuses-updates.md) |
+|  | A train's writes wait for a signature | [N341](bugs/N341-signatures-are-lost-with-the-outbox.md) |
+| A disk was damaged | A deleted record comes back after two replicas were salvaged | [W33](bugs/W33-imported-salvage-is-applied-a-second-time.md) |
+|  | A deleted record comes back when a retired member returns | [N3](bugs/N3-accept-loss-copies-writes-that-a-train-holds.md) |
+|  | A depot refuses reads for a long time | [N628](bugs/N628-accept-loss-does-not-wait-for-a-restarted-depots-trains.md) |
+|  | Intact unsent writes stay hidden | [W14](bugs/W14-salvaged-write-overtakes-what-it-followed.md) |
+|  | Unsent writes never leave a train that lists no depot | [N72](bugs/N72-write-that-only-a-store-holds-never-leaves.md) |
+|  | A train refuses reads in a tunnel, and some absent records answer 503 | [W2](bugs/W2-one-bad-block-empties-a-train-in-a-tunnel.md) |
+| The depots' disks filled up | Two full depots do not converge | [N110](bugs/N110-full-depots-never-converge.md), [N463](bugs/N463-full-depots-stall-half-way.md) |
+|  | A full depot sends snapshots slowly | [N626](bugs/N626-full-depot-cannot-refill-its-fellow.md) |
+| You gave trains scopes | A stranded train says `current` | [N823](bugs/N823-stranded-train-stops-saying-so.md) |
+| A catch-up took over a minute | The depot is short of cores | [C54](bugs/C54-storm-outlasts-the-minute-at-a-slow-depot.md) |
+|  | One snapshot follows another | [N94](bugs/N94-small-log-causes-one-snapshot-after-another.md) |
+|  | The train carries many of its neighbours' writes | [N246](bugs/N246-neighbours-single-writes-can-miss-the-minute.md) |
+| A client met a proxy or a limit | An export is incomplete | [N624](bugs/N624-half-an-export-passes-behind-two-proxies.md) |
+|  | A write gets 413 | [C26](bugs/C26-batch-of-small-puts-is-refused-with-room.md) |
+| [The failure model](../docs/failure-model.md) | Damage destroys every copy of a write | [L29](bugs/L29-imported-salvage-undoes-a-later-write.md) |
+|  | A disk image is rolled back | [W16](bugs/W16-old-disk-answers-with-replaced-values.md) |
+|  | A wall clock is wrong | [W13](bugs/W13-one-wrong-clock-breaks-latest-for-good.md) |
+|  | A damaged replica sets a counter | [W66](bugs/W66-blind-reset-keeps-increments.md) |
+|  | Two machines run under one name | [N632](bugs/N632-one-copy-of-a-train-answers-for-the-other.md) |
+|  | A virtual machine is reverted with no sign | [L17](bugs/L17-reverted-machine-reuses-tags.md), [W70](bugs/W70-forked-counter-has-no-exact-sum.md) |
+
+## The first bugs
+
 | what was wrong | found by | the fix |
 |---|---|---|
 | A live stream never started while the monotonic clock was negative | the simulator, whose clocks start anywhere | no time is assumed to be after zero |

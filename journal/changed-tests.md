@@ -1,5 +1,30 @@
 # Changed tests, judged
 
+## 10 January: the last changes up to df9984c0
+
+A model that wrote none of them read these beside the manual. A verdict rests on reading, unless it says that something was run. [The earlier changes since 42294490](changed-tests/since-42294490-verdicts.md) have their own page.
+
+| test | what changed | verdict |
+|---|---|---|
+| `links.ts` and `offline-faults.test.ts` (f1d9c59b) | A link can let some writes through before it loses one, and one test is new. | Stricter. The older callers let none through, and no test lowers the count of writes, so they lose the same request as before. |
+| The planted bug `scope-slice-becomes-a-parcel` (84d7107f) | The patch follows a condition that had gained a clause. | It is the same bug: only `!block.isSparse()` goes, and the check is the same. Planted and run, it was caught by the fourth fresh seed. |
+| `strict_rules.py` (d43f9562) | An anonymous token's write may get 503 from a restoring replica, if a rule must check the record. Outside a scope, 421 is due. | The first is looser, and is what `docs/rules.md` says. The second is stricter. |
+| `strict_rules.py` (2f9ffe8f, cf714983) | Every delete must get 409, and fewer writes count as made without the rules. | Stricter. One excuse is still wider than it need be: one anonymous put to a restoring old disk takes its record out of all the append-only checks, although deletes must still be refused and the record must still stay. |
+| `strict_tablets.py` (5df244e9) | A request that is sent while a disk is being replaced counts as sent to the old disk. | Looser, and accepted. Such an edit may stay uncertain. The excuse goes by time and not by the disk that the request named, so it also covers the moment between the new disk's start and the fault's end. |
+| `strict_tablets.py` (cf714983, f6634d6d) | An edit may be lost only if its depot's disk was replaced before the next rest, and the excuse above no longer counts for that. | Stricter than either earlier form. |
+| `strict_judge.py`, `strict_model.py` and `strict_scopes.py` (82267d16) | They know `replaces` and backward scans. A 503 outside the scope needs damage to the log or the store, where any damage would do. | As strict for the old requests, except that a 503 may now say `restoring` in its body alone, as for the other excuses. |
+| `backlogs` (82267d16, 4681b86f) | It has a third train, more kinds of read, and a fixed cycle of harms for the index's files. | Stricter. |
+| `silent_and_surplus_connections` (31985a09) | It expects 512 feeds on a small heap, and not 256. | As strict. It follows `docs/limits.md`, and still demands the 503 at exactly the limit. |
+
+### Later changes
+
+| test | what changed | verdict |
+|---|---|---|
+| `StorageAudit` | A slice that is sent as the index stores it may have rows from beside the scope. | Looser, as that design needs. It must still have every write within the scope, and the store and the answers are checked as before. The audit does not bound how many such rows there are. |
+| `BenchIT.catchUpEndsWithItsFigures`, and the new `BacklogSizeTest` | The bound on the link's bytes grows with the catch-up's duration, and the encoding has [a bound of its own](suite-time.md#a-timed-test-in-disguise). | Another model judged it: stricter on the encoding, and as strict on the link at the usual speed. In a catch-up of over 30 s, a backlog that was sent twice would pass. We kept that slope, since live writes may go on at their full rate while a catch-up stalls. |
+| The simulator's `Operator` | It runs `accept-loss` when a cloned depot has left no sound replica. | Looser on recovery only, and accepted: the failure model calls two machines of one name an operator's error. No write is excused. Its first form could run the command twice, which hid a bug (N851), and it now runs it once. |
+| `strict_tablets.py`, `strict_rules.py`, `strict_replay.py` and `applications` | [Their page](changed-tests/since-df9984c0-outside-checks.md) lists the changes. | Accepted, after two were narrowed: only two edits for each lost disk may be uncertain with no request seen, and a report's value must again be in its own record. A disk that is replaced twice is also excused a write of its own that a peer held, if our client read that peer's feed late. |
+
 ## 6 January: from 1422fa5b to e420e685
 
 Someone who wrote none of them read every change from 1422fa5b to e420e685 to a test, helper, planted bug or known-issue script, commit by commit, so also those to tests that were new in that time.
@@ -335,3 +360,10 @@ After that, the full CI showed that three scripts of open bugs had lost their ca
 The third ran the wrong JDK. All three fail again, and someone who did not change them judged them as strict, by reading.
 
 `DisputedTagsTest.aPatchThatOnlyRemovesAField…` went later, with the mend of S1 that it tested and that was undone. Its script is an expected failure. That was the lead's doing, and came after this judging.
+
+### Two set-ups that raced
+
+A model that did not write these changes read them, and found both as strict as before. Neither changes a limit, a workload or an assertion.
+
+- `DiskFaultsIT.anIndexGivesWayToTheWritesOfAPeer` (e3bb67d7) pauses the train while the disk is filled, and now asserts that the index is still there to give way.
+- `ReplacementIT` (891c6f4e) waits until each bystander is at its first depot, so that a move back is not taken for a disturbance. Any change of state in the window still fails it.

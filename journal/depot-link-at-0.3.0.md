@@ -6,7 +6,7 @@ All of a depot's trains share its one link. When 39 of them come back together, 
 If it serves them all at once, they all finish at the end. Heartbeats and live writes queue behind their bytes, and each train takes its small share for a slow link of its own.
 
 So a depot schedules its link. It sends a few backlogs at a time, tells the other trains where they stand, and lets them move to a depot with room.
-[BENCHMARKS.md](../BENCHMARKS.md#when-the-depots-link-is-the-narrow-one) has the results, and [the journal](depot-link.md) the designs that lost.
+[The benchmarks of that time](benchmarks-of-earlier-releases.md#when-the-depots-link-is-the-narrow-one) has the results, and [the journal](depot-link.md) the designs that lost.
 
 ## What goes first
 

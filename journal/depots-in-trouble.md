@@ -55,7 +55,7 @@ The overload fed itself in two ways.
 
 **Silences split the tree, and links between trees are near.** Each depot then told all the others whom it had stopped hearing, and each of them relayed those depots' targets. Our wrong guess was that lost links were the cause. The second row answered only that, and it recovered with 40 depots. But with 60 the flood began before any link was lost.
 
-A depot that is behind gains nothing from more targets until it is about to be `current`. So it reports no silences on links without a stream, and its peers there send it targets only every 4 s, or never if they share its tree. They send the rest once it says `current`. The price is that it can say so for a round trip while it lacks the writes of a depot to which it has no working link. That needs a stalled tree, or a target that is under 4 s old in another tree, and it is open as [N841](bugs/N841-current-for-a-round-trip-before-a-relayed-target.md).
+A depot that is behind gains nothing from more targets until it is about to be `current`. So it reports no silences on links without a stream, and its peers there send it targets only every 4 s, or never if they share its tree. At first they sent the rest once it said `current`, which it could then do falsely ([N841](bugs/N841-current-for-a-round-trip-before-a-relayed-target.md)). Now [it asks for them before it does](held-targets.md).
 
 We rejected relaying nothing on links between trees, since only they carry a target along a chain of depots.
 

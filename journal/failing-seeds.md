@@ -1,12 +1,67 @@
 # Random seeds that fail
 
-CI draws 100 fresh seeds. A failure is a real bug each time, in the system or in the simulator, so do not rerun it away. Replay it with `bin/tideline simulate --seeds 1` and its options, on the commit named, because any change to the protocol changes how a seed unfolds. For the same reason a seed that passes after a fix proves little, and each cause has a scripted test.
+## The last sweeps
+
+These are the fresh seeds that models ran from df9984c0 on, with the number that failed in brackets.
+
+| commit | plain | `--revocations` | `--damage` | `--counters` | `--files` | `--scopes` | `--scopes --damage` | other |
+|---|---|---|---|---|---|---|---|---|
+| df9984c0 |  |  | 300 |  |  | 300 |  |  |
+| fb390885 | 300 (1) |  |  | 300 |  |  |  |  |
+| 1efa20bc |  |  |  |  | 300 |  |  |  |
+| 85d5dc75 |  | 300 |  |  |  | 300 |  |  |
+| 6203a951 | 300 (1) |  | 300 | 300 |  |  |  |  |
+| 7dc2560c |  | 300 |  |  | 300 |  |  |  |
+| 5a46fa09 |  |  |  |  |  | 300 |  |  |
+| 8acf7ddd | 300 |  | 300 |  |  |  |  |  |
+| 8191414a |  |  |  | 300 |  |  |  |  |
+| 15c9cae6 |  |  |  |  | 300 |  |  |  |
+| 474cf408 |  | 300 |  |  |  |  |  |  |
+| 6d7c789a |  |  | 300 |  |  | 300 |  |  |
+| ad2f814a | 300 (1) |  |  |  |  |  |  |  |
+| 697aee12 |  |  |  | 300 |  |  |  |  |
+| 6b99c6d1 |  |  |  |  | 300 (1) |  |  |  |
+| 9c356eef |  | 300 |  |  |  |  |  |  |
+| 7952737a |  |  | 300 |  |  | 300 |  |  |
+| 891c6f4e | 300 |  |  |  |  |  |  |  |
+| 21093ec0 |  |  |  | 300 |  |  |  |  |
+| 88c175d7 | 4,000 (1) |  | 1,000 | 1,000 |  | 3,000 (1) | 1,000 (1) |  |
+| c194340f | 8,200 (2) |  | 1,000 |  | 1,000 (2) | 7,900 (4) |  |  |
+| changes before their merge | 2,200 |  | 400 |  |  | 2,400 | 1,800 (2) | 60 |
+| all | 15,900 (6) | 1,200 | 3,900 | 2,500 | 2,200 (3) | 14,800 (5) | 2,800 (3) | 60 |
+
+The other seeds were 60 with `--store`. c194340f has the code of release 0.5.0. No kind ran 10,000 seeds on it.
+
+| seed | options | cause | fixed |
+|---|---|---|---|
+| 569027631322 | | A roll call waited for a forgotten disk ([N850](bugs/N850-roll-call-waits-for-a-forgotten-disk.md)). | yes |
+| 356751516782 | `--scopes --damage` | A write was shown without its causes after `accept-loss` ([N853](bugs/N853-second-parcels-are-asked-for-only-once.md)). | yes |
+| 746701659181, 842324155275, 620111662905 | | A train on one of [the narrowest links](#the-narrowest-links) missed the minute under load. | no |
+| 942860230678 | `--scopes` | The same. | no |
+| 632658035117 | `--files` | Seven snapshots in a row outlasted the minute. | no |
+| 645188386239 | `--files` | Ten depots behind one, with uplinks of 50 kB/s and reads of 100 bytes, missed the minute under load and converged afterwards. We read only its last state. | no |
+| 645188385882 | `--files` | The only depot kept a file of 57 bytes that no record refers to. Its one train had an unsent file that had rotted. We suspect that this holds reclaiming up, and did not confirm it. No data was lost. | no |
+| 414300872991 | `--scopes` | **A false `current`** among 13 depots, whose cause we have not found ([N856](bugs/N856-current-without-a-restarted-depots-write.md)). | no |
+| 58623767974 | | A reverted depot stays `restoring`, perhaps by the mend of [N855](bugs/N855-image-of-a-roll-call-ends-the-wait-for-own-writes.md). | no |
+| 414300872645, 414300874745 | `--scopes` | A slice had a row outside the scope. The audit allows that in [stored ranges](stored-ranges.md), but by reading, `Block.isSplit` does not recognise them once they have been trimmed. We did not confirm that. | no |
+| 609390178595 | | A restoring train was still taking its backlog after a minute under load, and converged afterwards. We read only its last state. | no |
+| 733825646412 | `--scopes` | One train was empty and had no link when the audit looked. It looks like the next seed, which we did not confirm. | no |
+| 356751516599 | `--scopes --damage` | The audit was mistaken. | no |
+| 585107194445 | `--scopes --damage` | The audit was probably mistaken about a slice that had been cut. | no |
+
+Two of CI's fixed seeds failed as well, by [N854](bugs/N854-joined-parcel-puts-a-clock-before-its-parent.md) and [N855](bugs/N855-image-of-a-roll-call-ends-the-wait-for-own-writes.md). Both bugs were in df9984c0 already, and none of the fresh seeds met them. Any change to the protocol makes the fixed seeds unfold differently, so run them after the last such change. No kind has had 10,000 fresh seeds on the final code.
+
+CI draws 120 fresh seeds: 50 plain, 20 with `--revocations`, 30 with `--damage` and 20 with `--scopes`. At the rates above, one of them fails in about one run of 35. That rests on a handful of failures, and could be out by a factor of two.
+
+## Earlier sweeps
+
+A failure is a real bug each time, in the system or in the simulator, so do not rerun it away. Replay it with `bin/tideline simulate --seeds 1` and its options, on the commit named, because any change to the protocol changes how a seed unfolds. For the same reason a seed that passes after a fix proves little, and each cause has a scripted test.
 
 On d8a37b6d about one seed in 370 failed. From 7becd0a9 on, under the stricter audits, 11 of 70,000 failed. Models ran the sweeps and read the traces.
 
 During the work on release 0.5.0, a running sweep of 23 commits failed 7 of 9,000 seeds. One was N94. The other six had three causes, all new with [far links](far-links.md) or with trains that move back to their first depot, and all since fixed. Then 3,000 seeds passed on aa419aa1, and 3,000 more on faa4f3f0. Each of those batches had 1,500 plain seeds, 600 with `--revocations` and 900 with `--damage`.
 
-While scopes, files and counters were added, the running sweep failed 3 of 12,300 seeds, and a run of CI failed one more. Three of the four were older than that work, and are fixed. Then 3,000 seeds passed on 2f94b811. None of those has scoped trains, files or counters. [Fleets with scoped trains](scoped-uploads.md) have sweeps of their own, and are not yet among CI's fresh seeds.
+While scopes, files and counters were added, the running sweep failed 3 of 12,300 seeds, and a run of CI failed one more. Three of the four were older than that work, and are fixed. Then 3,000 seeds passed on 2f94b811. None of those has scoped trains, files or counters. [Fleets with scoped trains](scoped-uploads.md) had sweeps of their own.
 
 A later set of sweeps, from 42294490 to a4e13ddc, failed 6 of 4,100 seeds. They were 3 of 1,500 with `--counters`, 1 of 1,500 with `--scopes`, 1 of 600 with `--damage` and 1 of 500 with `--files`. Two were wrong answers, which are fixed, and one was an audit's mistake. The other three are below. On f7b9dd67, 1 of 1,760 scoped seeds then failed, and just before it none of 400 with `--damage`.
 
@@ -16,14 +71,16 @@ From 315e1275 on, with no change to `sync` between the batches, 1 of 3,000 plain
 
 | commit | options | what happens |
 |---|---|---|
-| f6634d6d | `--scopes --seed 998404978778` | The audit is mistaken in saying "train-1 is stranded by no fault". The only depot was wiped, and the train gave it 15 lost writes back as parcels, which it parked. `accept-loss --force` reissued them. A second later the audit ran, when the depot had dropped the originals and had yet to admit the copies. `LossAudit` counts a copy that is logged or that can never be admitted, but not one that is about to be. We printed every disk's share of those writes, and all 15 copies were logged within 15 s. That check is older than 8cb8fa64 and 7a322206. The seed passes with only [a correction of the audit](attempts/stranded-audit-counts-parked-copies.patch), which has no scripted test and no second judge, and so is not merged. |
+| 88c175d7 | `--scopes --damage --seed 585107194445` | A train's log has a slice with two rows of a record just beside its scope. A split slice may have those, but this one is not marked as split. By reading, a train that holds part of such a slice packs the rest again without the mark, which only the audit and the decoder use. We did not confirm that. No answer was checked after that moment. |
+| 88c175d7 | `--seed 620111662905` | A restored train is `current` only 73 s after healing, under load. It waits for a snapshot among other trains, and its delta then takes 32 s, at one small message each 100 ms. See [the narrowest links](#the-narrowest-links). |
+| 88c175d7 | `--scopes --seed 942860230678` | A restored train's snapshot takes 32 s under load, and its delta 40 s more, at one small message each 120 ms. See [the narrowest links](#the-narrowest-links). |
+| 6b99c6d1 | `--files --seed 632658035117` | Replicas still differ a minute after healing. Three depots of a chain of four have lost their logs, and what is left is at its two ends: in the first depot, and in a train of the last. Three snapshots go down the chain, one comes from the train, and three go back, one after another on links with 100 ms of latency. Each takes 4 to 14 s with its wait, and the seventh is under way at the deadline. |
+| ad2f814a | `--seed 842324155275` | A train's single delta from a neighbour lasts 67 s under load, at one small message each 120 ms, with parcels on the same link. See [the narrowest links](#the-narrowest-links). |
+| df9984c0 | `--scopes --damage --seed 356751516599` | The audit is mistaken. A late `accept-loss` lets a scoped train finish its change of scope, for which it starts again with an empty store. The audit takes that moment for replicas that differ after the minute. We did not correct it, since CI draws no fresh seeds of this kind. |
+| 6203a951 | `--seed 746701659181` | A train's single delta lasts 72 s under load. With a socket window of 256 bytes and 100 ms of latency, its link takes one message of a few writes each 120 ms, or about 4 kB/s, which is little more than the clients write. See [the narrowest links](#the-narrowest-links). |
 | 6125b97f | `--seed 691387439685` | A train that lacks 499 writes is `current` only 65 s after healing. The seed's links have a socket window of 256 bytes and 100 ms of latency, and its depot reads 100 bytes at a time. The train gets a block of about 550 bytes each 130 ms while clients go on writing, and spends over 20 s in its depot's queue. It looks elsewhere meanwhile, but the other depot has only a snapshot. As in 296627714291 below, we found no fault in the product, and left the seed's limits as they are. |
-| 42294490 | `--counters --seed 964824514487` | The only depot that was ever `current` is cloned. Each copy learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. It looks like 361562434389 below. |
-| ead1b084 | `--seed 685781989508` | The same: `depot-1` is the only depot that was ever `current`, and is cloned twice. All stay `restoring` with equal data, and the simulated operator runs no `accept-loss`. |
 | f7b9dd67 | `--scopes --damage --seed 908095572642` | A stranded train stops saying so once its writes have been reissued ([N823](bugs/N823-stranded-train-stops-saying-so.md)). |
-| a4e13ddc | `--damage --seed 245121453911` | Beside two copies of a depot, no sound replica is left. `accept-loss` makes one copy sound, but it then begins a roll call because of the other, and all are `restoring` again. The simulated operator never runs the command twice. |
-| a4e13ddc | `--files --seed 964144001833` | Two restored trains miss the minute under load, and converge afterwards. Their depots' logs are cut ahead of them, and one's snapshot is interrupted again and again on a link of 0.4 Mbit/s. We did not find why. |
-| a commit that was not kept | `--scopes --seed 707605688650` | A fleet's only depot has a new disk, and is then rolled back to an image of its first. Its trains list only the dead disk, and one's roll call waits for that disk for ever, because a depot does not believe trains about depots. This is the cause of 954645070126 below. |
+| a4e13ddc | `--files --seed 964144001833` | Two restored trains miss the minute under load, and converge afterwards. Each needs a snapshot from a depot that keeps 10 s or 3,000 bytes of log, and reads 100 bytes at a time. The slower one follows a neighbour for 20 s, queues for 7 s, and takes 9 s over its snapshot, by when the log has moved on and the transfer must fetch what has changed. That is what the story calls an interruption, so it is [N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)'s pattern, and files play no part in it. We did not find why the neighbour brought so little. |
 | a commit that was not kept | `--scopes` 707605688448 and 825297120957 | Replicas stay `restoring` beside two copies of a depot. They were not traced. |
 | d8a37b6d | `--damage --seed 730000001488` | A small log causes one snapshot after another ([N94](bugs/N94-small-log-causes-one-snapshot-after-another.md)). |
 | 7f750409 | `--revocations --seed 939028398287` | The same. The hub of five depots keeps 3,000 bytes of log and sends 50 kB/s. It gives each of three fellows two or more snapshots in a row, and each install makes that fellow's trains need another. |
@@ -35,16 +92,23 @@ From 315e1275 on, with no change to `sync` between the batches, 1 of 3,000 plain
 | 7becd0a9 | `--damage --seed 917236562790` | A train denies writes that it once held, because one of two live copies of its neighbour answered its roll call for the other ([N632](bugs/N632-one-copy-of-a-train-answers-for-the-other.md)). |
 | 7becd0a9 | `--damage --seed 123570102203` | A train's snapshot, with reads of 100 bytes on a shared 50 kB/s, ends 61 s after healing. It was begun again once, and we did not find why. |
 | 7becd0a9 | `--seed 737134026480` | The fleet misses the minute under load, and converges afterwards. It was not traced. |
-| 7becd0a9 | `--seed 361562434389` | The only depot that was ever level is cloned. Each copy then learns that it lacks the other's writes, so no sound replica is left and all stay `restoring`, with equal data. That needs `accept-loss`, which no operator ran in this seed. It has no scripted test. |
 | 7becd0a9 | `--damage --seed 120326816771` | A depot installs a snapshot, and six trains of a yard then take theirs one after another, 7 s apart. Each stays the others' fetcher for the 6 s in which it puts its snapshot off, probably while it looks for a delta at other depots. The clone plays no part. Two scripts did not reproduce that wait, so a change to `FetcherFitness` that makes such a train give way was not kept. |
-| 501eec97 | `--seed 954645070126` | Three trains' roll calls wait for a dead copy of a depot, whose entry only trains have. Depots do not believe trains about depots, so the living copy never outbids it. No fix was tried, and it has no scripted test. |
 
 Most of the seeds above from before 7f750409 were replayed on that commit: all but 730000001488, 296627714291 and the one that was not recorded. They pass there, which proves nothing, since they unfold differently.
+
+### The narrowest links
+
+One seed in six has a socket window of 256 bytes and 100 ms of latency. Its links then carry about as much as its clients write, and now and then a train misses the minute under load, though promise 4 is made only for links with enough bandwidth. We weighed an excuse for a train whose link was full all the while. It would have covered four of the six seeds that we traced, at most, since the other two trains waited in a queue behind such links. An excuse for all such seeds would hide any bug that wastes bytes. So the check is unchanged, and these seeds fail.
 
 ## Causes in the product
 
 | seed | commit | cause |
 |---|---|---|
+| `--scopes` 8 | c00c38e7 | A joined parcel put a clock before its parent ([N854](bugs/N854-joined-parcel-puts-a-clock-before-its-parent.md)). |
+| `--files` 21 | c00c38e7 | A depot that was rolled back into a roll call stopped waiting for its own writes ([N855](bugs/N855-image-of-a-roll-call-ends-the-wait-for-own-writes.md)). |
+| `--scopes --damage` 356751516782 | df9984c0 | A write was shown without its causes after `accept-loss`, because a depot had asked only once for a scoped train's parcels ([N853](bugs/N853-second-parcels-are-asked-for-only-once.md)). |
+| 569027631322 | df9984c0 | A train's roll call waited for a depot's dead disk ([N850](bugs/N850-roll-call-waits-for-a-forgotten-disk.md)). `--scopes` 707605688650 and 954645070126 on 501eec97 ended in the same way. |
+| `--damage` 245121453911 | a4e13ddc | `accept-loss` was undone at once beside a copy of the depot ([N851](bugs/N851-accept-loss-is-undone-beside-a-copy.md)). |
 | `--counters` 629633337502 and 964824514882 | 2f94b811, 42294490 | A probe took two writes of a fork for one, and a counter lacked increments ([N820](bugs/N820-probe-takes-two-writes-of-a-fork-for-one.md)). |
 | `--counters` 964824514839 | 42294490 | A cancelled increment looked like a fork, and a deleted element came back ([N821](bugs/N821-cancelled-increment-looks-like-a-fork.md)). |
 | `--scopes` 103479465996, `--scopes --revocations` 291064069285, `--scopes --store` 190941850998 | 4e555bda, 560e7e90, 6125b97f | A train was [called stranded though its parcels would do](scoped-uploads.md#a-train-was-called-stranded-though-its-parcels-would-do). |
@@ -110,6 +174,8 @@ N84 to N87 and N95 came from running the scripted tests of the unreleased work, 
 
 | seed | commit | what was wrong | test |
 |---|---|---|---|
+| 685781989508, `--counters` 964824514487 | ead1b084, 42294490 | The only sound depot was cloned. Each copy found the other's writes, so no sound replica was left, and the run demanded recovery without an operator. The failure model promises none for two machines under one name. The operator now runs the one command that the status names, which excuses no write. Both seeds pass with only that changed. 361562434389 on 7becd0a9 looked the same. | `ClonedFounderTest` |
+| `--scopes` 998404978778 | f6634d6d | The audit said "stranded by no fault" a second after `accept-loss --force`, when the depot had dropped 15 originals and had yet to admit their copies. It now counts a copy that can be admitted. The seed passes with only that changed, and a planted loss of the copy is still caught. | `ReissuedStrandingTest` |
 | `--scopes` 552634119055 | before a4e13ddc | A fleet's only depot sent a scoped train its settled writes whole, and the audit took the train's log for their only copy when it was cut. The seed passes with only that changed. | none |
 | `--damage` 531917469380, `--revocations` 446809772987 | aee9440a | `accept-loss` on a train freed writes that the depots had parked too. A depot then needs `--trust`, as its status says. The operator knew that step, but was never asked while replicas differed, and took it only for writes that were still lost. It now finishes such a command at once, and gains no time by it. We first took both seeds for lost signatures (N341). | `OperatorTest` |
 | `--scopes` 995494354706 | 718a41ef | The audit called a scoped train's write lost without a fault. The story shows that all three depots and then the train were wiped. We take it for [the audit's mistake](scoped-uploads.md) of counting that train's settled parcel as a copy, but did not replay it with only that change. | none |

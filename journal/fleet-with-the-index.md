@@ -35,7 +35,7 @@ The calm lag rose, as [the longer rest between live batches](calm-train.md) shou
 
 These count threads that have ended, so they cannot be held against [the last run's table](fleet-with-scopes.md#where-the-time-goes), which is by thread. Two things stand out.
 
-- **A connected train took 0.20 core during the storm, against 0.11 just before it.** The returning trains' uploads add only about a seventh to its writes in that time. We suppose that the rest is the store's first flush, which every train reaches after about as long, and cores that are slower when full. We did not separate them.
+- **A connected train took 0.20 core during the storm, against 0.11 just before it.** The returning trains' uploads add only about a seventh to its writes in that time. We suppose that the rest is the store's first flush, which every train reaches after about as long, and cores that are slower when full. We did not separate them. [Both guesses were wrong](flushes-in-a-storm.md).
 - **A returning train spent 42 CPU-seconds, of which only 17 to 28 came before `current`.** So work that one train has put off competes with the returns of others on its machine. Real trains have cores of their own, and would not meet that.
 
 We had guessed that the rig's own process took a third of a machine's busy time. It is under a tenth.
@@ -70,7 +70,7 @@ Before this run we wasted six minutes of the machines, by giving the rig a start
 
 ## One full train
 
-**A return has become about an eighth slower, and we have not found why.** These runs of `bench catch-up --no-digest` alternated on a quiet machine, and each passed its check of the data. That machine grew quicker from run to run, but the later commit was slower than both of its neighbours each time that it had two.
+**A return seemed to have become about an eighth slower, which was noise.** These runs of `bench catch-up --no-digest` alternated on a quiet machine, and each passed its check of the data. That machine grew quicker from run to run, but the later commit was slower than both of its neighbours each time that it had two.
 
 | | `42294490` | `2013915a` |
 |---|---|---|
@@ -81,3 +81,14 @@ Before this run we wasted six minutes of the machines, by giving the rig a start
 | their read p99, ms | 23, 44, 17 | 23, 24, 22 |
 
 The mean return in the storm also took 17.2 CPU-seconds among the quickest nine tenths, against 14.8 before, though on other machines. We tried to bisect this on a busy machine, where single runs took 8 to 19 s and showed nothing. The commits to time on a quiet one are `89d131e1` (the live stream and the scrub), `27a19046` (rules, which changed `Key`) and `dcbce1ed` (scans, waking readers, and the start-up caches).
+
+**More runs showed that there is no such slowing.** Four builds took turns on a quiet machine, five times each, under one build of the benchmark. Each run passed its check of the data.
+
+| | seconds to current | median | the train's CPU-seconds, median |
+|---|---|---|---|
+| `42294490` | 4.55, 4.44, 4.98, 4.67, 4.72 | 4.67 | 17.1 |
+| `89d131e1` | 4.63, 4.92, 4.94, 4.69, 4.25 | 4.69 | 17.1 |
+| `dcbce1ed` | 4.52, 4.99, 4.96, 4.80, 4.56 | 4.80 | 17.5 |
+| `df9984c0`, with a trace of slow calls | 4.18, 4.46, 5.02, 4.44, 4.64 | 4.46 | 16.7 |
+
+One build's runs differ by up to a fifth, so three pairs could not show an eighth. Our first suspect was the new limit for large blocks, but a backlog's blocks unpack to 9 MB, far above both limits.

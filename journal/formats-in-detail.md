@@ -243,3 +243,141 @@ A row is a record's surviving versions in the indexed fields (`FieldRow`), and a
 The line `tideline backup`, then parts, each `length:4 CRC-32:4 bytes`. A checksum covers every part so far. The first part
 has the version, the replica's name, the time, its metadata (which names its fleet) and the map of the writes held. Then come
 the chunks of a full snapshot, lineage included, an empty part, the outbox's parcels, and another empty part. Version 2 ends after the snapshot.
+
+## Release 0.5.0
+
+These passages were shortened or left out when [the manual's page](../docs/formats.md) was rewritten for release 0.5.0. They keep its thresholds and rare cases, and they supersede the sections above.
+
+In the layouts below, `name:4` is a big-endian field of four bytes, and a number with no size is a base-128 varint. [The glossary](../docs/architecture.md#glossary) defines the terms, and [the journal](formats-in-detail.md) has the fields of the smaller files.
+
+### The data folder (version 4)
+
+| path | holds | if it is lost |
+|---|---|---|
+| `replica.properties`, `replica.copy` | the folder's version and the replica's name, and a checksummed copy | Each restores the other. |
+| `files/` | [files](../docs/formats.md#a-file), and the progress of reclaiming them | Depots supply them, but unsent files are lost. |
+| `log/*.log`, `log/*.packed` | the log's segments | The replica is [refilled](../docs/disk-faults.md#the-refill). |
+| `log/lineage`, `store/lineage` | every known clock, and a copy | The replica is refilled. |
+| `log/open-spans` | which writes the open segment holds | Damage to that segment is harder to recognise. |
+| `log/sector-copy*` | the last sector of the open segment and of the lineage | A torn sector cannot be restored. |
+| `log/receipts*` | the tags of recent requests that had an `Idempotency-Key`, each in two files, and up to 1.5 MB of copies for each peer in `receipts-of-*`. `receipts-window` is there while the disk [refuses unknown keys](../docs/api.md#retries-on-a-new-disk). | A retry is saved again if only these files are removed. |
+| `log/memo`, `log/memo-room` | metadata, including the roster and targets, and spare room to change it on a full disk | The replica holds a roll call. |
+| `log/receipts*` | the tags of recent requests that had an `Idempotency-Key`, each in two files, and up to 1.5 MB of copies for each peer in `receipts-of-*` | If no peer gives them back, a retry is saved again. |
+| `log/memo`, `log/memo-room` | metadata, including the roster, targets and linked depots, and spare room to change it on a full disk | The replica holds a roll call. |
+| `log/restored-level` | a backup's feature level, from the restore until the first start | Peers supply it. |
+| `log/place` | its own inode and time of birth, which reveal a copied folder | Copies are harder to recognise. |
+| `outbox/owed-*` | what `accept-loss` must remove if writes that it gave up return, twice | Replaced values stay if those writes return. |
+| `outbox/far-stamps` | the records that have stamps from far ahead | It is made again from the log or the store. |
+| `outbox/signed-maps`, `log/signed-maps` | a train's [signed maps](../docs/protocol.md#signatures), and a copy | Each restores the other, or depots sign them again. |
+| `log/incoming-*`, `store/incoming/` | a half-received snapshot | It is fetched again. |
+| `log/reclaim`, `log/scrub` | the progress of reclaiming and scrubbing | That work is delayed. |
+| `log/reclaim-history` | on a depot, the records in which reclaiming left no trace of some removal | A value that a long-absent train replaced after damage can stay as a conflict. |
+| `store/staging/` | files on their way into the store, and recent writes that wait for a flush | A start clears it, and replays the log. |
+| `store/ends/` | a copy of each table's footer | It is made again. |
+| `store/list-copy` | a copy of the store's `MANIFEST`, for `salvage` | It is made again. |
+| `store/prepared/` | a depot's [prepared snapshots](../docs/long-gaps.md#prepared-snapshots) | They are made again. |
+| `indexes/` | a folder for each [index](../docs/queries.md) | They are built again. |
+| `range-index/` | a depot's [recent log, split by key](../docs/protocol.md#slices) | The log is filtered instead. |
+| `salvage/` | damaged logs and stores that were set aside, with marks of what an operator has yet to import or review | Writes that exist nowhere else are lost. |
+| `owed/` | values that salvaged writes replaced, to be removed if they ever arrive | Those values can reappear. |
+| `imported/` | the tags of the salvaged writes that were imported here | Importing them again saves them twice. |
+| `runs`, `own-puts` | where each start began in the log, for the change feed, and the records that were put while restoring | Feeds may have to start again. |
+| `scope` | on a train that has had a [scope](../docs/scopes.md), the ranges that its log was sent | The store says the same. If that is lost too, the scope is fetched again. |
+| `log.retired/` | the old log, for a moment while a scope changes | The replica holds a roll call. |
+| `damage-found` | when a start last repaired damaged data or set it aside | The alerts no longer report that damage. |
+| `lock`, `reserve` | a lock against a second process, and spare room for a start | They are made again. |
+| `revoked.pem`, `revoked.copy-*` | every revocation list that was accepted, and two copies with room for more on a full disk | Each restores the others, and peers supply them. If they exist but none can be read, the replica does not start. |
+
+### A block (versions 6 to 8)
+
+A block holds up to 65,536 writes in log order, and is the same on disk and on the wire. It needs no schema and no other block. It is closed at 6 MB of ids and values, and split if it packs to over 3 MB, so that it cannot hold up a slow link for long.
+
+The *spans* give each clock's range of ticks, so a sender can choose blocks without decoding them. The *literals* are all the text, in one zstd frame. A block has version 7 only if it changes users or rules. Its header then ends with the last tag of each clock's writes to them.
+
+| columns, in order | what is stored for each write |
+|---|---|
+| shape | An index into the block's shapes. A shape is a collection, an operation, a merge rule and a list of field names. The rule also says whether a `keep` write is sparing, and whether the write has an author. |
+| replaced | The fields and tags of the values that the write removes. If any is a span, the column starts with the number 2³¹, and ends with each span's length. |
+| authors | The user's name, or how far back the same writer last used it. An anonymous write has no entry. |
+
+A peer's block is decoded before it is logged. It must match its header, and hold only legal ids, names, stamps and JSON. The decoded size is at most 32 MB, which bounds the memory that a bad block can cost.
+
+#### A sparse block
+
+A scoped train's log also has blocks of version 8. The spans of such a block account for every tick of a stretch of its depot's log, but it has rows only for the writes within the scope. Its header ends with the changes to users and the number of rows, which may be 0. Its clock column is followed by a column that says how many ticks each row skips. It takes one position in the log for each tick, and its rows take the first of those. It is never joined to another block, and never leaves the train.
+
+On the wire it has version 9, and its spans are given as changes to those of the stream's earlier slices. The train writes the header out again, and logs the body as it came.
+
+#### Live blocks on the wire
+
+A depot's live blocks name most of the fleet's writers, so they reach trains as version 11. Its spans are given as changes to a map, which each such block advances. An entry of version 12 sets that map for a train that joins. The train writes the header out again before it checks and logs the block. A hash of the spans shows that both ends had the same map.
+
+#### A trimmed block
+
+A train may be sent a block of which it holds a few writes, usually its own. It logs that as version 10: an ordinary header that names only the missing writes, followed by the whole block as it came. A reader decodes the inner block and leaves out the rest. The train packs such a block again only to pass it on.
+
+### The log (version 1)
+
+| kind | payload |
+|---|---|
+| 1 head | The version, the number of writes logged before this segment, and the newest map at that point. A scoped train's heads also have the map of the writes that sparse blocks have covered. |
+| 4 receipt | Nothing. It is written after each fsync, and overwritten by the next commit. |
+
+The heads are the log's index, so a start reads only the lineage, the heads and the last segment. A full segment is repacked into larger blocks, which compress better, and replaced by an atomic rename.
+
+**Telling a torn write from damage.** Each commit is synced before the next starts, so a power cut can spoil only the last. `syncedThrough` says how much of the file was durable when a frame was written. If a later frame or `open-spans` shows that an unreadable frame had been durable, the log is damaged. Otherwise that commit never finished, and is cut off.
+
+### The outbox (version 1)
+
+Each file has two copies, `NAME.a` and `NAME.b`, except that `signed-maps` has its second copy in `log/`. One is synced before the other is touched.
+
+The file `root` is a single frame, overwritten in place, with a sequence number and named values. The copy with the higher number counts. The values are the feature level, the number of migrations that have run, the progress of any rebuild or [fork](../docs/protocol.md#comparing-writes), the writes whose parcels may have been lost, and the length of each segment, which reveals a loss in both copies.
+
+The other files are segments of about 1 MB, with a frame for each commit. A frame holds items, each with its own length and CRC-32C:
+
+| item | holds |
+|---|---|
+| 0 head | The version, the highest stamp, and the shown map when the segment began. |
+| 1 shown | The highest stamp, and the changes to the shown map. |
+| 2 base | A map, as changes from the head's map. |
+
+Flag 1 marks a [blind parcel](../docs/protocol.md#blind-parcels), 2 a parcel with hashes, and 4 one whose needs `accept-loss` has lowered.
+
+### The store (versions 1 to 3)
+
+A *version* is what remains of the fields that one write set. Its kind is 0 for `keep`, 1 for a `latest` patch, and 2 for a `latest` put or delete. If the write was a user's, 8 is added to the kind, and the version has the user's name. A *tombstone* removes one clock's values from a field, up to and including a tick, or from every field if it names none. A version with no field's name says only that the record exists.
+
+A version normally replaces its own clock's earlier values in the fields that it sets. A *sparing* version, of kind 6, is a `keep` version that does not, because one of those values has lost a conflict and must stay. A *span* is a tombstone that removes only the sparing versions' values after a given tick, so the older value survives it. Both need [feature level 2](../docs/upgrades.md#feature-levels).
+
+A *part* holds some changes to a [counter or a set](../docs/counters.md). It is an ordinary value, named `field 00 00 kind id 01`, and [the journal](counters-and-sets.md#what-was-built) lists the kinds. A delete may carry the parts that cancel a counter. A shape that names a part has 8 added to its rule in a block, and 16 to its kind in a snapshot, so that release 0.4.0 refuses it.
+
+RocksDB reads a value into memory whole, so entries that total over 256 KB are stored apart as an *overflow*, in chunks of 32 KB. The row starts with a reference to each overflow.
+
+The key `00` holds the store's version, the map of its writes and their highest stamp. Each ingest replaces it atomically with the rows. The version becomes 2 with the first overflow, and 3 with the first [reclaimed](../docs/reclaiming.md) tombstone. It becomes 5 with the first counter or set, and the key then ends with a filter of the collections and field names that have had any.
+
+### A snapshot (version 5)
+
+| kind | payload |
+|---|---|
+| 0 start | The highest stamp, and the snapshot's map. |
+| 1 clocks | Up to 10,000 clocks, parents first. |
+| 2 rows | A *page*: about 4 MB of rows in key order, without the entries that the receiver holds. |
+| 3 more of a row | A page whose first row continues from the previous page. |
+| 4 part | The first bytes of the next chunk's payload. Parts of 16 to 256 KB limit what a cut link loses. |
+| 5 end | Nothing. Without this chunk, the snapshot is not installed. |
+| 6, 7, 8 | In a prepared snapshot, a map for numbering clocks, a page that uses that map, and the end of a range of keys. |
+| 9 reclaimed | The map of the writes whose tombstones the sender may have dropped. |
+| 10 ranges | The ranges of records that it has, unless it has them all. A replica that keeps any others refuses it. |
+
+A page is packed in columns, as a block is. The receiver checks every key, name and value, and that every tag is within the snapshot's map.
+
+### A file
+
+A copy is named `HASH-ROOT-SIZE`, and ends in `.unsent`, `.kept`, `.damaged`, `.cached` or `.partial`. Its folder is named by the first three digits of its hash, which are its *group*. These names are the only index.
+A copy holds the file's bytes, and then the SHA-256 of each chunk. The root is the SHA-256 of that list. A chunk's size is the largest power of two within a quarter of the file, from 1 to 256 KiB.
+
+### A backup (versions 3 to 5)
+
+A backup starts with the line `tideline backup`. Parts follow, each `length:4 CRC-32:4 bytes`, and each checksum covers all the parts so far. The first part has the version, the replica's name, the time, its metadata and its map, followed by numbered fields with its revocation lists, its idempotency keys, signed maps and the feature level. The signed maps are those that a train carries, or one that a depot signs for the backup. Then come the chunks of a full snapshot, an empty part, the outbox's parcels, and another empty part. With TLS a train signs the parcels of its own writes, so that a train which is seeded from the backup can deliver them. Version 2 has no parcels. A [scoped](../docs/scopes.md) train's backup has version 5, and one more field with its scope.
+
+A replica that has files writes at least version 4, and sets a flag in field 6. The files come before the parcels. Each is a part with its id, and a part for each chunk. An empty part follows the last file.

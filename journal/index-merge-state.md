@@ -4,7 +4,7 @@
 [The first index](indexes.md) followed the log and read each changed record, since a patch does not say what the record's other indexed fields hold. That cost 45 µs a write,
 two thirds of it in point reads, so it fell minutes behind every catch-up, and queries scanned meanwhile. Ten minutes change 7% of the defects, an hour 34%, and nine hours 97%.
 
-[docs/queries.md](../docs/queries.md#how-an-index-keeps-pace-with-a-catch-up) describes what replaced it, and [the benchmarks' history](benchmark-history.md#queries) has the latest figures.
+[docs/queries.md](queries-in-detail.md#how-an-index-keeps-pace-with-a-catch-up) describes what replaced it, and [the benchmarks' history](benchmark-history.md#queries) has the latest figures.
 
 ## The options
 

@@ -30,5 +30,5 @@ Whatever does not fit that path falls back on reading the store:
 | Its files are damaged, deleted, or newer than a restored store. | It builds itself again. Every block has a checksum. |
 | The disk is nearly full. | It deletes its files, and is `paused` until there is room. |
 
-The files are in `indexes/`, and may be deleted at any time. [The journal](index-merge-state.md) has the alternatives, [BENCHMARKS.md](../BENCHMARKS.md#queries) the figures,
+The files are in `indexes/`, and may be deleted at any time. [The journal](index-merge-state.md) has the alternatives, [The benchmarks of that time](benchmarks-of-earlier-releases.md#queries) the figures,
 and [limits.md](../docs/limits.md#queries-and-indexes) what it does poorly.

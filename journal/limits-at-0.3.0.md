@@ -44,7 +44,7 @@ and a replica always accepts 1,928 connections. Below 1 GB the shares therefore 
 
 Each part may be overdrawn by one message or window. A frame that finds room neither in memory nor on the disk ends a link, which is dialled again and goes on from where it was cut: its own if it is arriving, and otherwise the slowest. Besides these, each link has its
 clock maps and up to about 200 KB of buffers. One name may have six links, and a replica 8,192.
-After damage, up to 32 links that are [sent writes from `salvage/`](../docs/protocol.md#writes-that-were-set-aside) each keep up to a segment of 4 MB.
+After damage, up to 32 links that are [sent writes from `salvage/`](protocol-in-detail.md#writes-that-were-set-aside) each keep up to a segment of 4 MB.
 
 Snapshots on their way in or out have no share, since one may be as large as the store. When a write finds the disk full all the same, derived data gives way
 before its client gets 507: prepared snapshots and snapshots in transit are deleted, and clients whose answers wait in files are cut off. The write is tried again
@@ -147,7 +147,7 @@ Derived data gives way to peers' writes too, within a second. So a replica whose
 
 ## Queries and indexes
 
-These [targets](../BENCHMARKS.md#queries) are missed:
+These [targets](benchmarks-of-earlier-releases.md#queries) are missed:
 
 - One index made a catch-up on four cores 17% longer in the one run at `e36e6ad`, and 23 to 106% in earlier ones, where the target is 15%. Three added 82%, against 25%. It is more with UUID ids, or while it is queried. The cores are already busy, and the index's work is added.
 - With 25 million records on a quiet machine, a query's p99 is 23.8 ms, against 20, and the first answer after damage takes 24.7 s, against 20. A build takes 18 s, but took up to 24.5 on a busy machine, against 20.
@@ -233,7 +233,7 @@ The sections above give the misses that belong to them. These are the rest. Thos
   never tear one; `StoreCrashTest` and `DiskFaultsIT` cover that. It checks what is read, and not how much space is used.
 - Its rows are small, so it never reaches the code for records that outgrow a window of field names. No test at all has a sweep meet a row that does not fit in memory.
 - Neither simulation runs HTTP, TLS, real sockets or multicast DNS. Those have only tests with real processes, and the rig.
-- The rig's links are proxies. They delay, cap, stall and reset, but they cannot show what lost packets do to TCP. Only [the radio links](../BENCHMARKS.md#radio-links) were measured with real loss.
+- The rig's links are proxies. They delay, cap, stall and reset, but they cannot show what lost packets do to TCP. Only [the radio links](benchmarks-of-earlier-releases.md#radio-links) were measured with real loss.
 - `--neighbour auto` is tested with two trains, in network namespaces joined by a virtual cable, and not on Wi-Fi. That test is skipped where namespaces are not allowed.
 - That long work for a client stays away from commits is a rule that only `rig flood` enforces for a new feature. The flood speaks no TLS, and has drawn each input only twice at full size.
 - `rig extremes` has not been run at its default `--load 150` since its last mends, and by [our own figures](slow-clients.md) it would time out on a record of seven million fields.

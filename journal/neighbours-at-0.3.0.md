@@ -90,4 +90,4 @@ The word may be about any depot, so it is never a reason to leave something out 
 
 ## Limits
 
-They are listed in [limits.md](../docs/limits.md#neighbours). [BENCHMARKS.md](../BENCHMARKS.md#neighbours) has the figures, and [the journal](neighbours.md) has the designs that lost and what the review found.
+They are listed in [limits.md](../docs/limits.md#neighbours). [The benchmarks of that time](benchmarks-of-earlier-releases.md#neighbours) has the figures, and [the journal](neighbours.md) has the designs that lost and what the review found.

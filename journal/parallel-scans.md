@@ -41,3 +41,5 @@ The target was twice PostgreSQL's time, and it is missed.
 - The last 20 ids were asked for only three times, so that code was still being interpreted. We did not time it warm.
 - A page of 100 records makes a new iterator and seeks in every layer, outside the block cache.
 - An indexed top 20 spends 22% on 20 point reads, 15% on seeking in each of the index's 33 segments, and 18% on the request's own thread. Not waking the index's thread for every query removed work that had been 8% of the profile. Only merging the segments into one sorted table would remove the seeks.
+
+[Everyday calls](everyday-calls.md) goes on from here, and corrects the claim about the index's thread.

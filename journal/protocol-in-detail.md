@@ -351,3 +351,206 @@ Two messages are added, and the streams are unchanged:
 - `HeldByDepots` goes both ways every two seconds between a parent and a child, and lets the other's log be truncated.
 
 A neighbour's stream needs no permit, and a request for anything but a delta ends the link. In an upload from such a train, only writes that another depot is known to hold count towards needing the depot's permit.
+
+## Release 0.5.0
+
+These passages were shortened or left out when [the manual's page](../docs/protocol.md) was rewritten for release 0.5.0. They keep its thresholds and rare cases, and they supersede the sections above.
+
+A *link* is one TCP connection between two replicas, normally under mutual TLS, which carries length-prefixed messages in both directions. Without TLS, messages have checksums. A malformed or unexpected message ends that link and nothing else. [The glossary](../docs/architecture.md#glossary) defines the terms, and [the journal](protocol-in-detail.md) has the timers and rare cases.
+
+### Handshake
+
+1. Both ends send `Hello`, with their link versions, name, role and fleet, and [a train's scope](../docs/protocol.md#slices) if it has one. Either may answer with a `Refusal`.
+2. The dialler sends its newest map, and the other end answers with its own.
+3. Each sends `CommonHeads`, which includes the other's own writes that it holds. A replica that lacks any of those learns that its disk is old.
+
+Later maps are sent as changes, at a byte or two for each writer.
+
+### Versions
+
+Each release speaks its own link version and the previous release's, which are now 8 and 7. A link uses the newest that both ends speak. A peer below `--min-peer-version` is refused, but only after its writes have been fetched, since it may have the only copy.
+
+### Streams
+
+| verdict | the receiver | it gets |
+|---|---|---|
+| `below-cutoff` | lacks writes that have left the source's log | a snapshot, and then asks again |
+
+A delta is the source's log in order, without the writes that the receiver holds. Large blocks are sent as they are stored. A depot packs its newest writes once for all its trains, every 200 to 400 ms under load and at once when writes are few, and keeps those batches until its log has been repacked into large blocks. A depot with more than eight trains leaves a train's own writes in a block if they are under a hundredth of it, and the train drops them. `tideline_sent_repacked_writes_total` counts the writes that had to be decoded for a single peer, or for slices.
+
+**Flow control.** Between 256 KB and 16 MB may be unconfirmed. Hundreds of such windows would not fit in a depot's memory, so it gives each uploading train a share as `Credit`. A depot whose link is full also [queues backlogs](../docs/depot-link.md).
+
+**Waiting clients.** A live stream rests for 40 ms between messages, and a receiver gathers messages for up to 25 ms so that they share an fsync. While a client waits for a peer, a stream with nothing in flight skips its rest, and sends `ClientWaits`. The receiver then gathers for one millisecond for each other stream that has sent that in the last second, so a crowd gets no extra commits.
+
+**Leases** survive restarts. A lease expires 60 s after its link ends, or after six minutes without progress, and a full disk overrides it. So does a full log, unless the peer has [already needed a snapshot](../docs/limits.md).
+
+**One backlog at a time.** A returning depot could be sent the same hours of writes by every peer. So a stream needs the replica's single *permit* to fetch a backlog that another peer could also supply. If that stream is slow, another may run beside it, and the one that brings mostly duplicates gives way.
+
+**Snapshots** leave out what the receiver holds, and [resume after a cut](../docs/long-gaps.md). A depot that installs a snapshot can no longer send deltas for that gap, so it takes one only if no other depot can give it a delta.
+
+**Cut messages.** A radio link may never stay up long enough for a message of several megabytes. So the receiver keeps the part that arrived for ten minutes, and sends its hash on the next link. If the sender's next message starts with the same bytes, it sends only the rest. This holds for deltas, snapshots and parcels.
+
+#### Slices
+
+A train with [a scope](../docs/scopes.md) has an ordinary stream, which its depot filters by key. A *slice* is a [sparse block](formats-in-detail.md#a-sparse-block). It accounts for every tick of a stretch of the depot's log, but it has only the scope's writes, in log order. The train's newest map therefore has no holes. That map is called its *cover*, because it says what the train has seen and not what it could give back. A scoped train refuses a depot of link version 7, and any neighbour.
+
+- **Backlogs** go in slices of up to about 60,000 writes. The first few are smaller, so that a link which soon breaks still brings some. The depot makes the next slice while the last is on its way. When its cores are short, the streams that have begun go first.
+- **The range index** has the part of the log that [short gaps](../docs/long-gaps.md#scoped-trains) need, in stretches of up to 200,000 writes. Each is split into 64 ranges of keys, whose rows keep their places in the log, and a slice decodes only the ranges that its scope touches. A starting depot compares the index with its log. For a stretch that is missing or damaged, or a scope with over a third of the writes, it filters the log.
+- **Live slices** go about once a second, just after each heartbeat, since each takes a byte or two for every writer in the fleet. Signed maps go with them, as they do with any writes.
+- **A slice covers only settled writes,** so the stream waits at the first unsettled write that the train lacks. If no bootstrapped depot is linked, or that write has not settled after 15 s, the depot sends whole blocks instead. The train then keeps their parcels, as a full train would, and stores only what is within its scope.
+- **Snapshots** have only the scope's ranges, and say so. No replica that keeps more will install one. [Long gaps](../docs/long-gaps.md#scoped-trains) says when one is sent.
+
+Records are [compared](../docs/protocol.md#comparing-records) only within the scope.
+
+### Parcels
+
+Usually a stream carries the writes. `Unsettled` names them, and the receiver saves them as a parcel in the commit that logs them. A depot delays its broadcast by up to a second while writes settle, so the trains of a healthy fleet keep only their own.
+
+1. The holder sends an `Offer` that names its unsettled writes.
+2. The peer's `ParcelAck` says which it has, which it knows to be settled, and how many bytes it can take.
+3. The next `Offer` brings the parcels that the peer lacks.
+4. The peer saves and confirms them at once, even while it is restoring. That satisfies `wait_for=peer`, and a depot's confirmation lowers `unsent_writes`.
+5. A parcel stays *parked*, hidden from readers, until its needs are held. It is then *admitted*, which means logged and applied.
+6. A parcel is deleted once it is settled, admitted and flushed to the store. A replica that is short of room does not wait for the flush.
+
+A depot offers a parked parcel to the depots that it streams with if it cannot admit the parcel within a second or so. They do not pass it on while their link with that depot lasts, since two depots keep it safe.
+
+A snapshot is not finished until its receiver has the parcels of all the unsettled writes in it. A snapshot between depots is the exception, because installing it settles those writes. For the same reason, a fleet's only depot does without parcels for which it has no room.
+
+Other writers' parcels may take half of the free disk. Beyond that, the streams that bring unsettled writes wait until the earlier writes are settled, and `waiting_for` says so. This wait is not a full disk, so the log is kept and clients' writes go on. A depot never makes another depot's stream wait, since that stream settles writes.
+
+#### Uploads of a scoped train
+
+A [scoped train](../docs/scopes.md) logs *slices*, which account for every tick but have only its scope's rows. So its newest map is a *cover*: it says what the train has seen, and not what it stores.
+
+1. The train announces the empty map, and sends its cover only in requests and in answers to roll calls and gatherings. Neither a cover nor the acknowledgement of a slice confirms a write, lets a log be truncated or a tombstone be reclaimed, or restores a depot.
+2. All that its slices cover counts towards its oldest map. A depot that holds those writes gets the usual delta, which has the train's whole blocks.
+3. Any other depot hears `below-cutoff`, but is offered no snapshot. It takes parcels, and asks again each second. Each parcel's needs are a map of the whole fleet, so once the train has sent its backlog it sends them only once a second.
+4. If the depot would have taken a full train's snapshot, it asks again for the writes that it has parked, since the train's own parcels may need less. After 20 s it sends `Stranded`, and the train makes parcels of its own settled writes that the depot lacks. From then on `accept-loss` does not wait for that train's stream.
+
+The train admits parcels as a full train does, except a blind one that would replace values outside its scope. No slice ever leaves it, and it takes none back from `salvage/`.
+
+#### Blind parcels
+
+A [damaged replica](../docs/disk-faults.md#the-refill) cannot list the values that a write replaces. So it parks the write as a *blind* parcel, whose needs are all that the replica has shown. The first replica to admit the parcel removes the replaced values, and logs the removals in one block with the write.
+
+`accept-loss` first hears from every member that may hold the missing writes. Those are the members that a roll call would ask, and for any of them that is `restoring`, the members that its roll call would ask. A member is *heard* once all that it held is in the log of the replica that has the command. Each `Gathered` names the members that it covers, and the command asks again, at least every 30 s, until none is left. A replica of release 0.4.0 vouches only for itself, and a depot takes a train's word only for itself and for trains that list no depot.
+
+Each round gathers the writes of every replica in reach. Each passes the request on, and stops waiting for a peer that delivers nothing for 20 s, or for a depot whose link has been down so long. A train that a neighbour has asked waits 2 s before it asks its depot, because a depot counts as heard only if its answer comes through depots. A repeated command joins the gathering that is open. A replica with writes in `salvage/` first catches up with the peer that asked it, and logs those that can follow. A depot that is being filled catches up first too. If writes are still left in a `salvage/`, the command gathers again, for at most three rounds. Commands that run at once take turns, each of which ends at most 20 s after its gathering. The command fetches all that the linked peers hold, and a depot takes a train's snapshot for that even while another depot is away. A parcel can overtake the writes that it follows, so it also fetches what the linked depots hold 5 s after the last parcel came. It then lowers the needs of parked parcels to what can still be had, and frees any that wait for each other. Writes that follow a lost write of their own clock are reissued, which means copied to a new clock.
+
+Each run of copies follows three *marks*. A mark is a write that changes nothing, under a clock whose id is a hash of the originals' tags and the copies' clock. Any replica can therefore tell from its map which writes have copies. It never copies them again, drops their parcels, and does not take those back from a peer that has only parked them. The third mark says that the copies carry their values, so `salvage` and `import` skip their originals.
+
+### Heartbeats and the state
+
+**Targets** keep a replica from forgetting that it is behind. A target is a depot's map at a handshake, or a later map or share that became overdue. A train's map is never a target, so a passing train cannot hold a depot up.
+
+1. The replica saves a target as soon as it arises or grows, and a handshake's target before it logs any of those writes. So a target outlives the link and a restart. Among more than four targets, overdue writes are saved twice a second, which is within the promised 5 s.
+2. A depot passes its unmet targets on, so that its trains and other depots know that they are behind too. Each target names the *run* of the depot that gave it, which is a random id for one start of that depot.
+3. A target ends when it is held, when the depot that gave it is retired, or when an operator accepts the loss. If the roster shows a later run of that depot, it may have lost writes. The depot that brings this news first sends its own map and targets, which replace the old target. A reverted depot keeps its run, so a replica that has waited 15 s also names one missing write, which depots pass on. If the run lacks that write, it ends its earlier targets.
+
+**The record of links** covers a disk that stops taking writes, and so cannot save a target. A replica saves the names of its linked depots as each link begins and ends. After a crash, a train is not `current` until each depot that it was linked to is in reach of its present depot, or retired. A depot waits for any one of its earlier peers, since each of those knows of its targets. A replica that cannot save this record is `offline`, and a train then only uploads.
+
+A depot on an empty disk takes writes from its start. For its first 10 s, its handshake's map has the 4.5 s that live writes have, at depots that are `current`. That map becomes a target when the time is up or the link ends, so a new link never renews the time.
+
+**The roster** lists the members, and needs no quorum. Each member writes its own entry, with its role and a random id for its disk. A train's entry also lists its *contacts*, which are its depots and recent neighbours. Only depots retire members, and a retired member that returns is a member again. A revocation retires nobody, since the member may have a new key.
+
+1. The replica catches up with a depot that has itself finished this step. The code then calls it *level*. If every depot is in reach and none is level, a train that is not restoring will do. In a new fleet, `--new-fleet` makes the first depot level. If the roster has no earlier disk of its name, the replica also waits until that depot has had every other depot's roster, and has sent what they know of the name. `--new-name`, a retirement of the name, or a depot of release 0.4.0 skips that check. A level depot serves its peers and trains as usual, but its trains are not `current` until it has finished the next step too.
+2. If the roster has an earlier disk under its name that is not retired, the replica holds a *roll call*. It also does so if a peer has shown it writes of its own that it lacked, unless the name was retired. A depot asks every other depot and every train that lists any depot, because a proxy or a DNS name can take a train to a depot that it has never met. A train asks its contacts, the members that list it as a contact, every depot if it lists one, and every train with neighbours if it has any. An answer may come through any depot, and counts once the replica has all that the contact held. If that contact is holding a roll call too, the replica also waits for the answers to it. A depot also waits for each `--peer` address at which no disk of its name has found a member, because a depot that nobody in reach knows of may be there.
+
+**Wall clocks.** Heartbeats carry the sender's time. A depot finds the largest group of clocks that agree within 30 s, and tells any train that is far from it. A replica whose clock is behind that time uses it for its stamps. Stamps are never set back.
+
+### Signatures
+
+1. Before a depot sends writes to a train, it sends a signed map that covers them.
+2. The train saves the map before it logs the writes, and passes it on ahead of them.
+3. A train signs each parcel of its own writes that it gives to a neighbour. Others pass that parcel on unchanged. If `accept-loss` lowers its needs, the signed needs travel with it, and it is also sent to peers that have parked the original. If its authority is removed, the carrier asks its neighbours for those writes again.
+4. A receiver logs a train's stream up to the first write that lacks a proof, and then asks for the signatures.
+5. Before a depot tells a train that writes are settled, it signs for them, because the train then drops their signed parcels.
+
+A receiver asks for parcels of the writes that a stream cannot prove, and a train sends those of its first offer ahead of its stream. A signed map that a train shows counts once the receiver's usual sources have had 3 s to bring those writes. That time runs on after the link ends. A depot takes the writes themselves only once it has had the map for 20 s, and every other depot has been in reach for as long, or is retired. It waits only 3 s if neither it nor any depot that it is linked to is level. It does not wait if it is the only depot, or during its own `accept-loss`.
+
+A depot also ignores needs that a carrier has lowered in another train's parcel. It takes the roster entry and the answers of a train that lists a depot only from that train or from a depot. A restoring depot believes a train's whole roster only when every depot is in reach and none is level.
+
+The last 24 bits of a clock's id are a hash of the other 40 and the writer's name, so a thief cannot open a clock that another writer is using.
+
+#### Clocks that are defined twice
+
+A thief can still give one of its own clocks different parents at different replicas. One map would then stand for two sets of writes. So depots exchange hashes of each clock's ancestry. If those differ, they list the ancestors and fetch what they lack.
+
+### Comparing writes
+
+1. The writer sends a hash of each write, and the peer compares them with its log. While they all match, later questions have one digest for each 2,048 writes, and each covers twice as many writes as the last, up to 131,072.
+2. If the peer's log no longer has those ticks, the writer sends the writes with a short digest in place of each value. The peer says whether they would change its records. Unless those records show that it had them all, it searches its whole store for values under their tags. A value in another record proves a fork, even after tombstones have been reclaimed.
+3. If any differ, the writer copies both sets of writes to new clocks, and each copy removes its original.
+4. If the peer's log could not supply the writes from before the revert, the writer replaces its store with a snapshot, and is `catching-up` until then. Meanwhile it sends no writes to a train that lacks the reused tags. If other replicas may hold the second set, or no depot can give it a new store, it also copies what the peer's records have of the first.
+5. A neighbour may be a thief. So if that peer is not a listed depot, the writer first compares the hashes with such a depot, which supplies the writes or proves the claim false. The writer replaces its store only if its own log or that depot's no longer has those ticks. A depot also believes a depot that has dialled it.
+
+On a new link to a neighbour, the writer checks all its writes that no depot has been sent. It skips those that the same process of that neighbour has already shown to be the same.
+
+A writer may give one set to each of two parted depots, and notice nothing. So when a depot links with another that already holds the tags of its overdue unsettled writes, it compares their hashes in the background, and copies both sets if they differ.
+
+### Copies of idempotency keys
+
+A replica gives the receipt of each keyed request to two linked depots, or to the only one, or else to one train. Such a peer syncs the copy before it confirms it. A replica on a new or restored disk asks each peer for its copies, and does so again after each start until about 10,000 new keys have replaced them. A depot passes the question on to the depots that the asker does not hear, and relays their answers. The question has a random id, so no depot passes it on twice.
+A write can outlive the keepers of its receipt, so nothing shows that all receipts are back. Such a disk therefore [refuses unknown keys for a time](../docs/api.md#retries-on-a-new-disk).
+
+### Who streams with whom
+
+A train dials its depots about once a second, and takes the most preferred that answers. It leaves a depot that is not level if it can. A current train that is not at its first choice asks the depots before it in its list about once a minute, at a random moment. It moves back once the same run of such a depot has said twice in a row that it is current, has no queue and holds what the train held at the last enquiry. The move takes the train out of `current` for a round trip or two. [Neighbours](../docs/neighbours.md) form a tree below one train's depot.
+
+A depot links with all its peers, but streams only with its parent and up to four children, in a tree over the sorted names. A depot that is catching up is a leaf. In a fleet of ten depots or more, places in the tree follow the roster, so a depot that leaves moves only its own children. There a *slow* depot is a leaf too, for 30 s after it was last late. A depot is late if its round trip exceeds three times the median by 0.4 s, or if its confirmations do so by 1.2 s. It is slow if it was late for half of the last 5 s, or is late while its writes are about to be overdue. The other links exchange only maps. If writes that such a link announces stop arriving for a second or two, it is *grafted* into the tree, for as long as it brings new writes.
+
+### Large fleets
+
+With ten depots or more, running the whole protocol on every link would cost each depot more than the writes do, and most when the fleet is behind. So more rules apply. [The journal](far-links.md) has the figures.
+
+**Far links.** A link between depots is *far* if it has no stream, both ends name the same root of the tree, and both have offered to take shares. Depots of release 0.4.0 do not offer that, so their links stay *near*, as do those of the tree.
+
+1. Before each heartbeat, a far link announces the sender's *share*: the heads of the writes that it has lately logged for its own trains and clients. A share falls due and becomes a target just as a map does, and the shares of all depots add up to about one map.
+2. A depot sends only two whole maps a second over all its far links. Such a map falls due as usual, but it becomes a target only while there is no other.
+3. A far link reports the links that begin or end, and not those that fall silent. So it passes on a target only if the peer has no link to that run, and says that it is `current`.
+4. Changes to the roster, answers to roll calls, fingerprints and replicas' health travel by near links.
+5. Three of a depot's far peers may graft it at once, and one more for each 3 s that its writes are missing.
+
+**Lags.** A depot that is linked to every depot that its peers hear ignores what they say of being behind, since it has that news first-hand. It still waits for a damaged depot's parked writes, which no map names, until some depot has their parcels.
+
+**Stragglers.** If a depot can be heard but cannot deliver, the others must either wait or stop counting it. A depot stops counting a [slow](../docs/protocol.md#who-streams-with-whom) peer when that peer is about to hold it up. It must have punctual heartbeats from a majority of the depots, and be `current` or have found that peer slow for 35 s. The peer is then a *straggler*, until 30 s after it was last late or until that majority is lost.
+
+- A straggler's maps, shares and lags set no deadline and make no new target, even at a handshake. Its writes count once another depot announces them. So a `current` replica may lack writes that only a straggler holds, or show a part of them, as with a train's upload.
+- Targets that exist already stay. A depot that has restarted, or that returns after more than 40 s, is awaited as usual.
+- `stragglers` in a depot's status and in the fleet view names them, as does the metric `tideline_straggler`.
+
+### Files
+
+A replica asks a named member one question about [files](../docs/files.md), and gets one reply. Depots relay questions, and so do neighbours for a train that hears no depot. With TLS, a reply that passes through a train is signed. A link sends chunks only while they add less than 150 ms to its one-way delay, and almost none while it has a backlog of writes.
+
+Files fall into 4,096 groups by their hashes, and rendezvous hashing chooses each group's keepers. An author asks two of them to pull its file, and they offer it to the rest. Keepers compare a digest of each group every minute and after each restart, and list only the groups that differ.
+
+### The messages
+
+`Message` and the other files in `sync/wire` give the fields.
+
+| purpose | messages |
+|---|---|
+| handshake | `Hello`, `Refusal`, `MapAnnouncement`, `CommonHeads`, `MembershipUpdate` |
+| starting a stream | `Request`, `AncestryWanted`, `Ancestry`, `VerdictReply` |
+| running a stream | `Writes`, `Unsettled`, `Ack`, `Credit`, `ClientWaits`, `Cancel`, `End` |
+| snapshots | `Offer`, `Chunk`, `KeyReached`, `SnapshotSent`, `Resume`, `ResumeHints`, `PlanChosen` |
+| choosing to compact | `EstimateWanted`, `Estimate` |
+| cut messages | `PrefixHeld`, `Continuation` |
+| a depot's queue | `Arrived`, `Queued`, `WaitWanted`, `WaitQuoted` |
+| timing the route to another depot | `PaddingWanted`, `Padding` |
+| parcels | `ParcelMessage.Offer`, `ParcelAck`, `Stranded` |
+| copies of idempotency keys, if `Standing` offers to keep them | `LastIdempotencyRecordWanted`, `LastIdempotencyRecord`, `KeepIdempotencyRecords`, `IdempotencyRecordsKept`, `IdempotencyRecordsWanted`, `IdempotencyRecordsReturned` |
+| gathering for `accept-loss`, if `Standing` offers it | `Gather`, `Gathered` |
+| the state | `Heartbeat`, `PeerStatus`, `MapAtHeartbeat`, `FleetClock`, `Unmet`, `ShareMoved`, `DepotsSought`, `DepotFound` |
+| roster and roll calls | `Standing`, `RosterDigest`, `Listings`, `Answers` |
+| trust | `LevelReached`, `Signed`, `SignatureWanted`, `Revoked` |
+| clocks that are defined twice | `Fingerprints`, `Ancestors`, `Lacking` |
+| forks | `CompareWrites`, `ProbeWrites`, `WritesCompared` |
+| comparing records | `CompareRange`, `RangeDigest`, `RangeDeclined`, `RangeDiffers` |
+| damaged stores | `StoreUnsound`, `CheckStore`, `StoreChecked` |
+| [tombstones](../docs/reclaiming.md) | `ReclaimedMap`, `HoldReclaiming` |
+| files | `ExtensionMessage`, which carries a `FileQuestion` or a `FileReply` |
+| neighbours | `TreePlace`, `HeldByDepots` |
+| [the fleet view](../docs/fleet-view.md) | `RunsRelease`, `Report`, `ReportsHeld`, `ReportWanted`, `OwnHealth`, `HealthChanges` |

@@ -278,3 +278,261 @@ A snapshot copies a wrong record, so after a depot was wrong, expect the alert a
 | `Input/output error`, with an exit | the disk cannot read several files, or cannot write the log | Keep the disk, and [copy the folder to a sound one](../docs/disk-faults.md). |
 | `cannot fsync`, and the process exits | the disk failed a write | Mend the disk and start it again. Nothing acknowledged is lost. |
 | a clock warning | some wall clock is far ahead | Look for `clock_skew_millis` in `status --json` on the depots, and mend that machine's time. |
+
+## Release 0.5.0
+
+These passages were shortened or left out when [the manual's page](../docs/runbook.md) was rewritten for release 0.5.0. They keep its thresholds and rare cases, and they supersede the sections above.
+
+Commands find their replica, its certificate authority and a token in the config file that `--config` or `TIDELINE_CONFIG` names. Without one they call `http://127.0.0.1:7400`. Write paths in that file in full, without quotes, `~` or variables.
+
+Most procedures end with `tideline status --until-synced 10m`. That succeeds once the replica is `current`, nothing waits in `salvage/`, and another depot has every write that the replica held when the command began. For a fleet's only depot, a train will do.
+
+**Before you wipe a disk**, hand its writes over. Run `--until-synced`, start `journalctl -u tideline -f -n 0` in another terminal, and then stop the replica cleanly. It spends up to 15 s sending its clients' last writes. Wipe the disk only if
+that terminal shows `handed over: another disk has every write`. If it shows `not handed over`, or nothing, start the replica and try again. Wipe one depot at a time, since the other copy may be on the next one. This covers [files](../docs/files.md) too, so a fleet's only depot that has files needs a second depot first.
+
+### Installing
+
+`bin/release` makes the archive, which includes a Java runtime, and the clients in `client-java` and `client-js`. It needs Linux with glibc and bash, on the architecture that it was built on. On any other Linux, delete its `runtime` folder and install JDK 25.
+
+    tar -xzf tideline-0.5.0.tar.gz -C /opt && ln -sfn tideline-0.5.0 /opt/tideline
+    ln -s /opt/tideline/bin/tideline /usr/local/bin
+    tideline prepare                                     # makes a cache for quick starts
+    /opt/tideline/deploy/allow-bbr                       # see "Radio links" below
+    useradd --system tideline
+    install -D /opt/tideline/deploy/tideline.conf -m 644 -t /etc/tideline        # then edit it
+    cp /opt/tideline/deploy/tideline.service /etc/systemd/system
+    cp /opt/tideline/deploy/60-tideline.rules /etc/udev/rules.d && udevadm trigger --settle    # see "Virtual machines" below
+    echo 'export TIDELINE_CONFIG=/etc/tideline/tideline.conf' >/etc/profile.d/tideline.sh && . /etc/profile.d/tideline.sh
+
+Put the same `fleet` name in every `tideline.conf`, so that two fleets with similar settings never merge. The data folder's path cannot contain an emoji or another character beyond U+FFFF.
+
+Make the fleet's certificate authority once, with `tideline certs init --fleet NAME`, on a machine that is not a replica. Run all `certs` commands there. Back up its `certs` folder now and after each revocation.
+
+To monitor the fleet, start Prometheus with [prometheus.yml](../deploy/prometheus.yml), which scrapes the depots and loads [the alerts](../deploy/alerts.yml). Then import [the dashboard](../deploy/grafana-dashboard.json) into Grafana. `tideline fleet`, on any depot, shows [the whole fleet](../docs/fleet-view.md).
+
+### Virtual machines
+
+A machine that is reverted to a snapshot of its memory would use its next tags a second time. So a replica looks for signs of a revert before each commit, and opens a new clock if it finds one.
+
+| sign | what the replica does |
+|---|---|
+| The generation counter of the hypervisor's vmclock device has changed. | It opens a clock, and is `restoring` as on a restored disk. A write that was under way at the snapshot gets 500, since it may have been saved before the revert. |
+| Only the device's disruption marker has changed, as after a live migration. | It opens a clock. |
+| The wall clock has jumped by over 2 s. | It opens a clock. |
+| The replica has not run for over 2 s. | It opens a clock. The next gap must be twice as long to count, and each day halves that again, so an overloaded replica opens only a few. |
+
+Only the generation counter is certain, and it needs a recent hypervisor and guest kernel. With the other signs, the replica serves stale values until a peer shows that its disk is old. With none, [it can lose writes](../docs/failure-model.md#what-is-outside-the-model).
+
+The replica reads `/dev/tideline-vmclock`, which [the udev rule](../deploy/60-tideline.rules) makes if the machine has `/dev/vmclock0`. In a container, pass the device in and name it with `--vmclock`. The log says `watching … for reverts` at each start.
+The counter also changes when a machine is merely saved and resumed. A depot then waits for all its trains to answer its roll call, so stop the replica before you save its machine.
+
+This has been tested against a file that stands in for the device, laid out as the kernel's `vmclock-abi.h` describes it. It has not been tried under a real hypervisor, and neither has the udev rule.
+
+### Sizing disks and links
+
+Unless it has a [scope](../docs/scopes.md), a train holds all the data, and needs the same disk as a depot. The last column is for 30,000 small writes a second. To find your own bytes per write, divide `log.bytes` by `log.writes` in the status of a replica with over 100 MB of log.
+
+Set `log-retention` above the longest routine outage, since a longer outage costs a snapshot. Set `log-max-size` above the first row.
+
+Give a depot four times the bandwidth that its trains need to stay current. When its link is full, it [queues returning trains](../docs/depot-link.md). If `tideline_uplink_wait_seconds` is often high, list a second depot on those trains. To leave room for other traffic, set a limit such as `uplink = 500Mbit`.
+
+A train on a slow link takes a long gap [compacted](../docs/long-gaps.md), which skips overwritten values. Set `catch-up = exact` on a train whose change feed must have every write. Leave depots at their default, `exact`, since a depot that skips writes forces a snapshot on every train that lacks them.
+
+### Radio links
+
+Run `deploy/allow-bbr` as root on depots and trains, or on a container's host. It permits BBR now and at every boot, and open links switch within ten seconds. On machines other than x86-64, it makes BBR the default for all programs. Until you run it, the status has a `network_warning`. A TCP proxy that sends over the radio needs BBR too.
+
+### Starting a fleet
+
+1. Run `tideline certs issue --role depot depot-1 depot-2`. Copy each depot's folder from `certs` to its machine as `/etc/tideline/tls`, owned by `tideline`.
+2. In each `tideline.conf`, set `name`, `role = depot` and `listen = 0.0.0.0:7500`, and list the other depots as `peer`s.
+3. An empty depot cannot tell a new fleet from a lost disk, so tell one of them. Run this there, and press Ctrl-C once it says `ready`:
+
+4. Run `systemctl enable --now tideline` on every depot. They are `restoring` until all have answered.
+5. Run `tideline status --until-synced 10m`.
+
+### Adding a train
+
+1. Run `tideline certs issue train-17`, and copy `certs/train-17` to the train as `/etc/tideline/tls`, owned by `tideline`.
+2. Set its name and two or more depots in `tideline.conf`, and a [scope](../docs/scopes.md) if its link is slow. The depots need no change.
+3. Run `systemctl enable --now tideline`, on a fast link. The train takes writes at once, and is `restoring` until it has fetched everything.
+4. Run `tideline status --until-synced 1h`.
+
+A new train or depot also refuses reads until every depot has been in reach, because a depot that is down may hold writes of an earlier disk with that name. Its status names those depots. If you know that the name has never been used, stop the service, and run this until `tideline status` no longer says `restoring`. Then press Ctrl-C and start the service again.
+
+    runuser -u tideline -- tideline serve --config /etc/tideline/tideline.conf --new-name
+
+### Adding a depot
+
+1. Run `tideline certs issue --role depot depot-3`, and copy `certs/depot-3` to the new machine as `/etc/tideline/tls`, owned by `tideline`.
+2. In its `tideline.conf`, set `name`, `role = depot` and `listen = 0.0.0.0:7500`, and list every other depot as a `peer`. Copy their `tokens` file, if they have one. Do not give `--new-fleet`.
+3. Run `systemctl enable --now tideline`. The depot is `restoring` until it has fetched everything. If another depot is down, [say that the name is new](../docs/runbook.md#adding-a-train).
+4. Run `tideline status --until-synced 1h`, and check that `tideline fleet` on another depot lists the new one.
+5. Add its address to the `peer` lines of the trains that should use it, and restart those. Add it to the other depots' lines too. That can wait for their next start, since a link carries writes both ways, whichever end dialled.
+
+### Yards and coupled trains
+
+Trains that share a link or run together should be [neighbours](../docs/neighbours.md). Read [the security note](../docs/security.md#neighbours), and give each `--listen 0.0.0.0:7500 --neighbour auto`. Let TCP port 7500 and UDP port 5353 pass between them. Where multicast is blocked, list the others with `--neighbour HOST:PORT`.
+
+`tideline status` shows where a train's writes come from. In a healthy yard, just one train names a depot. If several do for over a minute, their log lines that begin with `following` say why.
+
+A train may hold the only copy of a neighbour's writes, which `unsent_writes` does not count. So run `--until-synced` before you remove its `--neighbour`.
+
+### Retiring a train
+
+1. Stop its applications, and hand its writes over, as at the top of this page. **If that fails, do not wipe the disk.**
+2. Run `systemctl disable tideline`.
+3. Run `tideline certs revoke train-17`, and copy `certs/revoked.pem` into one depot's `tls` folder. The links carry it to the rest.
+4. Run `tideline fleet --retire train-17` on any depot, so that nobody waits for the train.
+
+### A stolen train
+
+1. Run `tideline certs revoke train-17`, which cannot be undone. Copy `certs/revoked.pem` into any depot's `tls` folder. Within seconds every linked replica refuses the train, and the others do once they link.
+2. Check that `tideline status` counts the same revoked certificates on each depot. Copy the file by hand to any depot that is cut off.
+3. Run `tideline fleet --retire train-17` on any depot. Until you do, the fleet still waits for the train as for any absent member.
+4. [Replace](../docs/runbook.md#rotating-certificates-and-tokens) each token that was on the train, on every replica that accepts it.
+5. Review the writes whose tags have the train's name, because revoking undoes nothing.
+6. Compare the depots' `/v1/digest` at a quiet moment. If they differ, the thief gave them different writes under one tag. Find those records by comparing exports, and delete each at every depot that has it. Once the digests agree, write again the records that should stay.
+
+**If the train comes back, wipe it before it links,** since the thief could have put anything in its data folder. Reinstall it, and [add it](../docs/runbook.md#adding-a-train) again with a new certificate and tokens.
+If it had unsent writes, keep a copy of the old folder. Serve that elsewhere with `tideline serve --name train-17 --role train --data COPY --isolated`, and review the records before you enter them again.
+
+### A depot that is down
+
+Its trains move to other depots, which keep their new writes safe at once. With TLS, a train may also carry the depot's last writes, which no other depot has. No depot can tell those from a thief's forgery, so it holds them back, along with that train's later writes. The status of the depot that holds them then says `trains carry writes that only a depot can vouch for`.
+
+### Replacing a depot
+
+Its trains move to other depots by themselves. If the old machine still runs, hand its writes over first. Otherwise its last writes are lost unless a peer has them, which `wait_for=peer` ensures.
+
+1. Run `tideline fleet --retire depot-1` on another depot.
+2. Run `tideline certs revoke depot-1`, and copy `revoked.pem` to another depot. Only then run `tideline certs issue --role depot depot-1`.
+3. Install the new machine with the same name, address and peers, and an empty data folder. Start it without `--new-fleet`.
+4. Run `tideline status --until-synced 1h`.
+
+Retiring the name lets the new machine answer without waiting for absent members. If one of those holds the old machine's last writes, they appear when it returns.
+
+#### The roll call
+
+If you leave out step 1, as you must for a fleet's only depot, the new machine cannot know who holds the old one's last writes. So it asks every other depot, and every train that lists a depot. This is its *roll call*. A member answers by linking with any depot and delivering its writes.
+
+Until all have answered, the new depot refuses its clients' reads. Its trains still exchange writes with it, but they say `catching-up`, and move to another depot if they list one. To end the wait:
+
+1. Run `tideline status` on the new depot, which names the members that have not answered.
+2. Let each of them link with a depot.
+3. Retire any that are gone for good, and [do without](../docs/runbook.md#doing-without-an-absent-member) those that will be away for long.
+4. If the status names a `peer` address at which there is no member, take that line out and restart.
+
+### Replacing a train
+
+If the old computer still runs, hand its writes over first.
+
+1. Run `tideline fleet --retire train-17` on any depot.
+2. If the old computer has left your hands, run `tideline certs revoke train-17`, and copy `revoked.pem` to a depot.
+3. [Add the train](../docs/runbook.md#adding-a-train) again, with an empty data folder.
+
+Without step 1, the train refuses reads until every depot has answered its roll call, which takes seconds if they are all in reach. A train with neighbours also waits for every other train that has neighbours, even one that is switched off.
+
+### Retiring a depot
+
+Retire a depot that is gone for good. If only one other depot is left, that one stays `offline` until you do, and its outbox grows.
+
+1. If the depot still runs, hand its writes over.
+2. Run `tideline fleet --retire depot-1` on another depot.
+3. Revoke its certificate, and remove it from the `peer` lines. Otherwise a last depot that later gets a new disk stays `offline`, waiting for that address.
+
+### Waiting for writes that are gone
+
+| it waits for | that ends by itself when | if that will never happen |
+|---|---|---|
+| a depot that it was linked to when it crashed or lost power | that depot is in reach again | Retire the depot, or [do without it](../docs/runbook.md#doing-without-an-absent-member). |
+| a depot that may know its name | that depot is in reach | Retire the depot, or [say that the name is new](../docs/runbook.md#adding-a-train). |
+| writes that it has seen as a scoped train, and that the depots have lost | a full train or a backup brings them back | [Give it an empty folder](../docs/scopes.md#a-scoped-train-is-no-copy). |
+
+#### Accepting a loss
+
+`tideline accept-loss` gives up the writes that a replica is waiting for. Intact writes that were *parked*, which means saved but hidden behind the lost ones, then appear. They get new tags if an earlier write of their writer is lost.
+A write with two tags could bring a deleted record back, so the command first hears from every member that may still hold the lost writes. For a depot, that is every depot and train. For a train, it is the depots and its neighbours, and also every train while a depot is `restoring`.
+
+1. Let the replica link with a depot, and catch up.
+2. Run `tideline accept-loss` on it, with an admin token. If it exits with 0, you are done. If it says that intact writes wait in `salvage/`, go to [the next section](../docs/runbook.md#recovering-writes-from-salvage).
+3. Otherwise it names the members that it has yet to hear from, and goes on by itself. Let each of them link with a depot for about a minute. They need not be linked at the same time. During an upgrade from 0.4.0, that depot must be an upgraded one.
+4. If a member is gone for good, [revoke and retire it](../docs/runbook.md#retiring-a-train). Do not retire one that will come back.
+5. Run `tideline status --until-synced 10m`. Meanwhile `tideline status` names the members that are still unheard.
+
+If the replica restarts before the command has finished, start again from step 2. If the status still counts parked writes afterwards, run the command again with `--force`, which also gives new tags to other writers' parked writes.
+
+With TLS, a depot does not take a train's word that a neighbour's write may do without the lost ones. If the train's status then says that a depot holds its writes back, run `tideline accept-loss --trust TRAIN` on that depot.
+
+#### Recovering writes from `salvage/`
+
+Do this if `accept-loss` says that intact writes wait in `salvage/`, or the status still says `salvage_waiting`. If several replicas need it, finish one before you begin the next, and leave out the lines whose `salvaged.tag` you have already imported.
+
+1. Stop the replica.
+2. Run `tideline salvage DIR >saved.ndjson` on its data folder, not on a copy. Send the output to a file, not a pipe. Read the warnings, and if the command fails on a read error, run it again. The file has the intact writes that the replica lacks, except those that `accept-loss` saves by itself, so it may be empty.
+3. Start the replica, and [accept the loss](../docs/runbook.md#accepting-a-loss) until that command exits with 0. Add `--force` if step 2 could never finish. Unless the file is empty, the replica stays `restoring`.
+4. Look through the file, and delete any lines that you do not want.
+5. Run `tideline import saved.ndjson` on the same replica, with an admin token. Other replicas refuse the lines. Repeating this saves no value twice, and a value that somebody else has written meanwhile becomes a conflict. To import nothing, run `tideline accept-loss --discard-salvage` instead.
+6. If step 2 wrote `DIR/salvage/review.ndjson`, the damaged store could not tell whether those values had been removed. Copy the lines that are right into another file, change `doubtful-` to `salvaged-` in each `op`, and import that file. Then run `tideline accept-loss --discard-salvage`.
+7. Stop the replica, move `salvage/` away, and start it.
+8. Run `tideline status --until-synced 10m`.
+
+To change a line's values, remove its `salvaged` member and the `salvaged-` in its `op`. That makes it an ordinary write, which any replica takes.
+
+#### Doing without an absent member
+
+To answer reads while a member is away that will come back, run `tideline accept-loss --without train-17,train-18`. The replica then answers without any writes that only those members hold, and takes them when they return.
+That is not enough after damage, or for parked writes, since the absent members may hold the originals of writes that would be copied. The replica then waits until those members are heard or retired.
+
+### Backing up
+
+Replication protects against lost machines, but it also copies mistakes. `tideline backup FILE` saves a running replica as of one instant, and `tideline verify FILE` checks the result. A backup holds only [the files of that replica](../docs/files.md#where-the-bytes-are). `FILE` may be a pipe or `-`, and then only the exit code tells you that the backup is whole.
+
+`tideline restore FILE --data DIR` makes a data folder from a backup. With `--name`, it seeds a new train without a long download. Run as root, it gives the files to the owner of `DIR`, so first run `install -d -m 700 -o tideline -g tideline DIR`.
+
+A folder that was restored, copied or moved to another file system starts as `restoring`, and catches up with the fleet. If no sound replica is left, retire every member that is gone, and then [accept the loss](../docs/runbook.md#accepting-a-loss) on the restored depot.
+
+### Undoing a mistake
+
+Serve a backup from before the mistake with `--isolated`, so that no peer can bring the mistake to it. Do this on the replica that made the backup, or give `restore` this replica's `--name`.
+
+The copy stays `restoring`, so reading it needs `--allow-partial`. Once it says `ready`, import the records that you need into the fleet:
+
+    tideline export old.ndjson --config /etc/tideline/tideline.conf --url 127.0.0.1:7401 --allow-partial
+    grep '^{"collection":"defects",' old.ndjson | tideline import
+    kill %1 && wait && rm -r /var/tmp/old
+
+The import puts each record back as a new write, and leaves records that were created since. A record of over 16 MiB comes back in several steps.
+
+### Rotating certificates and tokens
+
+Run `tideline certs issue NAME...`, and copy each new folder over that replica's `tls` folder. The replica logs `reloaded certificates` within seconds, and needs no restart. The old certificate stays valid until it expires, so revoke the name first if its key has leaked. A revoked name stays a member until you retire it.
+
+### Rolling upgrades
+
+1. While the fleet still runs 0.4.0, run `tideline fleet` on a depot. If it says that a *feature level* waits for some members, upgrade those to 0.4.0 or retire them, and give each depot a certificate with its role. Go on when `feature_level_awaits` is empty in that depot's status.
+2. Take a backup of one depot, because an upgraded folder cannot be downgraded.
+3. Upgrade one replica at a time. Its clients get no answer during the few seconds of its restart.
+
+4. Run `tideline fleet` to see which members still run 0.4.0.
+5. Optionally, set `min-peer-version = 8` on the depots. A replica that was missed then receives no writes, though its own still arrive.
+
+A replica that is upgraded before step 1 is done still takes writes and keeps them, but it links with no replica of 0.4.0. Its status and its log say that it `was upgraded before the fleet reached feature level 2`. Finish step 1, and it links by itself. If `feature_level_awaits` names that replica, retire it with `tideline fleet --retire NAME`. It loses nothing, and is a member again at its next link.
+
+### Tombstones are not being reclaimed
+
+`TidelineReclaimingHeldBack` means that [old tombstones](../docs/reclaiming.md) are piling up, which costs disk but harms no data. `reclaiming.held_back_by` in the status says why. On a depot, the cause is usually another depot that is down. Bring that one back, revoke it, or wait 30 days. On a train, check that its depot's `reclaim-after` is set, and is no longer than the train's.
+
+### Replicas that differ
+
+1. Find the peer and the range of keys in `scrub.last_divergence`, in `tideline status --json`.
+2. Read that range on both replicas and on a third, with `GET /v1/records/COLLECTION?after=ID&limit=10000`. The replica that differs from the other two is wrong. Read twice, since a record may be changing.
+3. Hand the wrong replica's writes over, as at the top of this page.
+4. Move its data folder away, keep that for the report, and [replace the replica](../docs/runbook.md#replacing-a-train). Test its memory too.
+
+### When something is wrong
+
+| you see | it means | what to do |
+|---|---|---|
+| `states no role` | A depot's certificate predates the upgrade. | Run the command in the message, and copy the folder over. |
+| `offers writes that nobody has signed for` | A train is stolen, or has lost the signatures for writes that it carries. | If it is stolen, revoke it. If it is honest and has the only copies, run `tideline accept-loss --trust TRAIN` here. That gives up no writes, and lasts until the train has delivered, its key changes, or this replica restarts. |

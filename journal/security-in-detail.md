@@ -154,3 +154,65 @@ their own modules. The tests run their seeds; to search, run one with `JAZZER_FU
 - Certificates are checked against the wall clock. They are backdated 30 days, and last two years unless `--days` says
   otherwise; a replica whose clock is further out than that cannot link until the clock is set.
 - Tokens are not tied to collections, and are not spread over the links.
+
+## Release 0.5.0
+
+These passages were shortened or left out when [the manual's page](../docs/security.md) was rewritten for release 0.5.0. They keep its thresholds and rare cases, and they supersede the sections above.
+
+### Links
+
+To replace the authority, first revoke any stolen keys. Append the new `ca.pem` and `revoked.pem` to the old files everywhere, give each replica its new certificate, and then remove the old authority. A train that carries a neighbour's writes has them signed again when it next links with that neighbour. Its proofs of other writes are renewed within ten seconds at a depot, once the old authority is gone.
+
+#### Revocation
+
+A revoked train would simply move to a depot that had not heard. So replicas pass revocation lists over every link, and accept only lists that the authority has signed. A replica refuses every certificate in any list that it has ever accepted, so an older list cannot undo a revocation. It keeps the lists on a full disk, in its backups, and while their authority is missing from its `tls` folder. The status counts a revocation once it is on disk. An open link ends within a second when its certificate is revoked or expires.
+
+Revoking a name covers all its keys so far, even if you use a restored backup of the authority. If the backup does not know the name, run `certs issue` for it first. If the backup is older than the last revocation, replace the authority.
+
+#### What a stolen train can do
+
+| the write | its proof |
+|---|---|
+| the train's own, sent to a depot | The link's certificate. A depot takes at most 64 concurrent clocks from one train. |
+| one that a depot has held | That depot's signature on a map that includes the write's tag. It counts only if the receiver's usual sources have not brought the write within three seconds. At a depot, every other depot must also have been in reach for 20 s without bringing it, or be retired. |
+
+A change to [users, roles](../docs/users.md) or [rules](../docs/rules.md) needs the last of these proofs, whoever's tag it has, so a thief cannot make an admin with its own key.
+
+A train must also prove that the values which its own writes replace have been written, or a thief could delete what an offline train has yet to save. Its write is held back until the receiver holds those values, or has seen a signature for them.
+
+A snapshot could erase any record, so a depot takes one from a train only as a last resort. Every depot must be in reach, and none of them able to supply the missing writes, unless an operator is running `accept-loss`. What the snapshot may then change depends on its proof:
+
+- If a depot has signed for some of the missing writes, the snapshot is installed like any other.
+- Otherwise it may add only the train's own writes. A value that it leaves out stays, and it cannot remove a value that the depot has yet to receive.
+
+A signature stays valid when its depot is revoked, because trains may carry the last writes of a depot that has died.
+
+These checks need TLS.
+
+#### Writes that wait for a signature
+
+An honest train can lack a proof too, for example if it has lost its `outbox/`. After 15 seconds on one link, the receiver logs `offers writes that nobody has signed for`, and both ends list the wait in `waiting_for` with the reason `signature`. The wait ends by itself if another replica brings the writes.
+
+If the train has the only copies, run `tideline accept-loss --trust TRAIN` on the receiver. That turns off all these checks for the train, so name only a train that you know was not stolen. The waiver is for the certificate that last offered such writes, and another key of the same name does not inherit it. It ends when the receiver has all that the train had announced, when that certificate is revoked, or when the receiver restarts.
+
+### What a bad peer or client can cost
+
+Every request and frame has a bound, and bad input ends only its own connection. [Limits](../docs/limits.md) has the bounds on requests and memory, and [the journal](security-in-detail.md#what-a-bad-peer-or-client-can-cost) lists the rest.
+
+| it tries | the bound |
+|---|---|
+| silent connections to the peer port | 15 s each, and 1,024 at once |
+| a huge frame | 10 KiB for the first, 40 MiB for data, and 8 MiB for the rest |
+| idle HTTP connections | 4,096, after which the idlest are closed |
+| slow HTTP headers, bodies or reading | 20 s, 2 minutes and 60 s, or less while others wait |
+
+### Limits
+
+- A stolen depot can forge anything.
+- A signed map proves that writes exist, and not what they contain. So a thief can give false contents, which may be a change to users, to a neighbour that follows it, or to a depot if no depot has those writes any more, or if they are still with a distant depot while a depot in between is catching up. The scrub reports the difference.
+- A thief can claim that an operator ran `accept-loss` on its train. Its neighbours then show a write that it carries ahead of the writes that it followed, and pass it on to their own neighbours. Depots do not.
+- A thief can answer a roll call for a train that lists no depot, and in the roll call of a neighbour. It can also give a false roster to a restoring depot, if no depot has kept the true one.
+- A thief can send its own writes as a snapshot, after which that depot's peers need snapshots too.
+- A thief's `latest` write with a time in the future hides what an offline train later saves in that record, as an honest train's does if its clock is fast. A `keep` delete can do the same only through a replica that is behind or cut off, or with two stolen keys.
+- Every replica's certificate is valid for 127.0.0.1. The commands and the Java client check before each request, and while they read a stream, that it is neither revoked nor expired, but other clients must check `revoked.pem` themselves.
+- [Users' rights](../docs/users.md) bind clients, and not machines. A thief has every record, and can name any user in the train's own writes. Those writes can also break a collection's rules, and forge or erase history.

@@ -1,7 +1,7 @@
 # Measuring the storm and the evening under real conditions
 
 **Problem.** The storm had been measured only with links that were all equal or uncapped. The old `bench storm` had 32 uncapped trains and one depot.
-It is replaced by `bench storm` and `bench evening`, which share `lab/bench/storm`. [BENCHMARKS.md](../BENCHMARKS.md#one-depots-share-of-the-storm) has the figures.
+It is replaced by `bench storm` and `bench evening`, which share `lab/bench/storm`. [The benchmarks of that time](benchmarks-of-earlier-releases.md#one-depots-share-of-the-storm) has the figures.
 
 ## Choices
 

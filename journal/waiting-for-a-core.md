@@ -67,3 +67,40 @@ The first looked like a gain, and the second showed none at the median. The wors
 
 **What is left** is the collector's pauses, about five a second of 5 ms each, the fsync of a slice of backlog that a write may wait behind, and the seven wakings themselves.
 Not unloading classes shortened the two to four `Remark` pauses of a run from 6 to 11 ms to 1, in the one run that we tried. They are too few to move the p99, so that flag stays out.
+
+## A second look, after packed runs
+
+A return now takes 4.5 s, and its clients' write p99 has risen to 50 to 70 ms. **It is still the wait for a core, and the targets of 25 ms for writes and 15 for reads are still missed.** All runs below are `bench catch-up --no-digest` near `df9984c0`, on an otherwise idle machine, and each passed its check of the data.
+
+We traced every slow call, every long task of the loop and the commit lane, every long sync and every pause, in five runs. We had expected one stall as the link comes up, as [an earlier trace](calm-train.md#a-returning-trains-clients) showed.
+There is such a stall, of 30 to 70 ms, but about a fifth of all writes take over 25 ms, from the first second to the last. Most lie beside a commit of 12 to 40 ms, in which neither the sync nor the reading of records took long. A slice of backlog costs that lane only about 4 ms of CPU. A run had two to four pauses of over 10 ms.
+
+Then we changed one setting at a time, mostly from outside the process. These are three runs of each, in turn.
+
+| setting | seconds to current | write median, ms | write p99 | read p99 |
+|---|---|---|---|---|
+| as it is | 4.2 / 4.5 / 4.7 | 14 / 15 / 16 | 84 / 66 / 123 | 25 / 20 / 29 |
+| one message to a commit | 4.6 / 5.1 / 4.9 | 13 / 17 / 16 | 55 / 60 / 64 | 23 / 25 / 18 |
+| two workers in place of four | 5.8 / 5.2 / 5.2 | 11 / 9 / 10 | 44 / 52 / 46 | 20 / 15 / 15 |
+| heavy work kept off one core | 5.1 / 5.2 / 4.8 | 11 / 13 / 11 | 42 / 50 / 46 | 16 / 19 / 18 |
+| turns of 0.3 ms for requests, and the compilers at nice 7 | 5.0 / 4.5 / 4.5 | 11 / 11 / 9 | 39 / 39 / 47 | 19 / 17 / 14 |
+| the workers in the idle class | 5.2 / 4.7 / 4.7 | 7 / 7 / 7 | 41 / 35 / 34 | 13 / 18 / 14 |
+
+**The last row is about the floor of what scheduling can do, and even it misses the target.** So over half of a median write is waiting behind the store's workers. What remains is presumably the compilers, cold code, the pauses and the sync of a slice. We refused the idle class again, for [the old reason](client-latency.md).
+
+Short turns help only together with lower compilers. In a noisy sitting of four runs each, where a return took 4.6 to 6.9 s, the median write took 18 ms with neither, 17 with short turns, 18 with lower compilers, and 14 with both.
+
+We built that pair ([the patch](attempts/short-turns-and-low-compilers.patch)). A train asks for it when a verdict says that it lacks a million writes. These are seven runs of one build with it and seven without, in turn.
+
+| median, and range | without | with |
+|---|---|---|
+| write median, ms | 14.5 (13.6 to 15.5) | 10.5 (9.8 to 10.8) |
+| write p90 | 32 (29 to 41) | 25 (21 to 26) |
+| write p99 | 52 (48 to 72) | 42 (38 to 58) |
+| read p99 | 20 (16 to 28) | 19 (14 to 33) |
+| seconds to current | 4.37 (4.31 to 5.24) | 4.69 (4.30 to 5.46) |
+| the train's CPU-seconds | 16.1 (15.8 to 19.6) | 17.4 (16.0 to 20.0) |
+
+**We left it out.** It takes a fifth off the write p99, and meets neither target. The mean return was 3 to 4% slower with it in each of the three sittings. That is within the noise of each, but the storm is bound by the trains' CPU, and we could not try it there. A compiler's priority also cannot be raised again without privilege.
+
+Meeting 25 ms needs less work on the train, so that a core is free, or fewer wakings in a write. We tried neither.

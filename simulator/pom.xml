@@ -20,11 +20,12 @@
   <build>
     <plugins>
       <plugin>
-        <!-- The tests run side by side in one process, which lasts long enough to repay the optimising compiler. -->
+        <!-- The tests run side by side in one process, which lasts long enough to repay the optimising compiler.
+             They fill every core and never read the clock, so they run at a lower priority than the tests that do. -->
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>1</forkCount>
-          <argLine>${test.jvm.options} -XX:-UseSerialGC -XX:+UseParallelGC</argLine>
+          <argLine>${test.jvm.options} -XX:-UseSerialGC -XX:+UseParallelGC -XX:ThreadPriorityPolicy=1 -XX:JavaPriority5_To_OSPriority=5</argLine>
         </configuration>
       </plugin>
     </plugins>

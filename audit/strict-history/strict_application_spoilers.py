@@ -78,7 +78,41 @@ def keep_an_edit_queued(h):
     next(e for e in h if e["kind"] == "tablets-rest")["tablets"][0]["queue"].append(edit)
 
 
-TABLETS_SPOILERS = {apply_an_edit_twice: "applied once", lose_edits: "applied once", settle_a_clash_unseen: "its user saw", keep_an_edit_queued: "stays queued"}
+def event(h, kind, test=lambda e: True):
+    return next(e for e in h if e["kind"] == kind and test(e))
+
+
+def spare_a_deleted_value(h):
+    saved = {r["id"] for r in exported(h, "edits")}
+    e = event(h, "tablet-delete", lambda e: e["seen"] and e["mark"] in saved)
+    event(h, "tablets-rest")["export"].append(dict(collection="reports", id=e["id"], body={"status": e["seen"][0]}, conflicts={}))
+
+
+def lose_the_photos(h):
+    event(h, "tablets-rest")["files"] = dict.fromkeys(event(h, "tablets-rest")["files"], 410)
+
+
+def show_a_wrong_photo(h):
+    event(h, "tablet-view", lambda e: "sha256" in e)["sha256"] = "0" * 64
+
+
+def ignore_a_revocation(h):
+    event(h, "tablets-rest")["tablets"][0]["is_revoked"] = True
+
+
+def lock_without_cause(h):
+    event(h, "tablet-locked")["tablet"] = "tablet-0"
+
+
+def open_for_another_token(h):
+    event(h, "tablet-stranger")["got"] = "opened"
+
+
+TABLETS_SPOILERS = {
+    apply_an_edit_twice: "applied once", lose_edits: "applied once", settle_a_clash_unseen: "replaces only", keep_an_edit_queued: "stays queued",
+    spare_a_deleted_value: "delete removes", lose_the_photos: "reaches the fleet", show_a_wrong_photo: "wrong byte",
+    ignore_a_revocation: "a revocation locks", lock_without_cause: "only a revocation", open_for_another_token: "does not open",
+}
 RULES_SPOILERS = {
     take_an_invalid_record: "schema is kept", refuse_a_valid_record: "schema is kept", save_half_a_batch: "saves nothing",
     change_rules_at_a_train: "only a depot", overwrite_a_signed_record: "written once", lose_a_signed_record: "record stays",

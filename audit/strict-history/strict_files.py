@@ -74,8 +74,13 @@ class FileClients:
 
     def read(self, node, r):
         key = ("t", r.choice(self.traces[-r.choice([10, 60, 10 ** 6]):])) if self.traces and r.random() < 0.6 else ("f", f"{r.randrange(PHOTOS):02}")
-        self.read_file(node, *key, dict(timeout=f"{WAIT}s"), r.choice([None, None, r.randrange(1, 400_000)]))
+        self.read_file(node, *key, dict(timeout=f"{WAIT}s"), r.choice([None, None, r.randrange(1, 400_000)]), before=self.upload_shown(node, *key))
         return 0.15
+
+    def upload_shown(self, node, c, id):
+        """A 410 does not say which value it is for, so the record is read before it and after it."""
+        e = self.clients.get(node, c, id)
+        return e["got"]["body"].get("a") if e["status"] == 200 else None
 
     def read_file(self, node, c, id, query, last_bytes=None, **more):
         """Records whatever bytes came, also of an answer that was cut short."""
@@ -95,6 +100,8 @@ class FileClients:
             e |= dict(length=len(body), sha256=hashlib.sha256(body).hexdigest())
         else:
             e.setdefault("got", body[:400].decode(errors="replace"))
+        if e["status"] == 410:
+            e |= dict(t1=now(), after=self.upload_shown(node, c, id))
         self.clients.note("get" if e["status"] == 404 and "due" not in e else "file", node, **e)  # a 404 says that the record has no value
 
     def read_everything(self, node):
@@ -124,6 +131,8 @@ class FileRules:
                 is_empty_range = e["status"] == 416 and e["last_bytes"] and any(not hash_and_size(w.n)[1] for w in self.m.on[e["c"], e["id"]] if w.n)
                 self.must("D102 D103 a file is served, or is out of reach", is_proper or is_empty_range or self.judge.scopes.excuses(e), *where)
                 self.must("D100 a train has the files that it wrote", not self.is_own(e), *where)
+            if e["status"] == 410:
+                self.check_stays_gone(e, where)
             if "due" in e and self.must_survive(e["due"], e["t1"]):
                 self.must("D100 D103 a file is kept while a value refers to it", e["whole"] and e.get("n") == e["due"], *where)
 
@@ -145,8 +154,17 @@ class FileRules:
 
     def may_be_gone(self, e):
         """No client puts an old reference back. So a file is gone only if it went with lost disks, or its reference went while the read was under way."""
-        uploads = [e["due"]] if "due" in e else [w.n for w in self.m.on[e["c"], e["id"]] if w.n and w.t0 < e["t1"]]
-        return e["t1"] - e["t0"] > GRACE or not all(self.must_survive(n, e["t1"]) for n in uploads)
+        uploads = [n for n in ([e["due"]] if "due" in e else [e["before"], e["after"]]) if n]
+        has_stayed = "due" in e or e["before"] and e["before"] == e["after"]
+        return not has_stayed and e["t1"] - e["t0"] > GRACE or not all(self.must_survive(n, e["t1"]) for n in uploads)
+
+    def check_stays_gone(self, e, where):
+        """No member had the bytes, so only another upload of them can bring them back."""
+        n = e.get("due") or e["before"] == e["after"] and e["before"]
+        uploads = [x for x in self.judge.of("write") if x.get("is_upload") and n and hash_and_size(x["lines"][0]["body"]["a"]) == hash_and_size(n)]
+        again = min((x["t0"] for x in uploads if x["t1"] > e["t0"]), default=NEVER)
+        served = [x for x in self.judge.of("file") if x["status"] == 200 and x["whole"] and x["n"] == n and e["t1"] < x["t0"] and x["t1"] < again]
+        self.must("D102 a file that is gone stays gone", not served, *where, served[:1])
 
     def is_own(self, e):
         """Whether a train could not find a trace that it had saved on this disk, which has had room since."""

@@ -29,7 +29,7 @@ class Replay:
         self.started, self.peers, self.tunnels, self.modes = defaultdict(list), defaultdict(set), defaultdict(list), {}
         self.closed = set()  # writes whose past includes that of their clock's earlier writes
         self.safe = {}  # a map of the writes that were said to be on a second disk
-        self.survived = {}  # a map of what the disks that last to the end gave in their feeds
+        self.survived = defaultdict(dict)  # by new disk: a map of what the disks that last to the end gave in their feeds
         steps = [(w.t0, self.begin_write, w) for w in model.tagged.values() if w.disk]
         steps += [(e["t1"], self.ack, w, e) for w, e in model.acks]
         for e in events:
@@ -43,9 +43,16 @@ class Replay:
                 self.change_link(e)
         for _, step, *args in steps:
             if step == self.learn and args[0] == self.disk_at(args[0][0], NEVER):
-                join(self.survived, {args[1].clock: args[1].tick})
+                self.note_survivor(args[1], args[2])
         for _, step, *args in sorted(steps, key=lambda s: s[0]):
             step(*args)
+
+    def note_survivor(self, w, t):
+        """A write that had not left its disk is lost with it. A copy that replaces the next disk in turn may bring it back, too late for that one."""
+        for node, starts in self.started.items():
+            for disk in range(1, starts[-1][1] + 1):
+                if node != w.node or disk >= self.disk_at(node, t)[1]:
+                    join(self.survived[node, disk], {w.clock: w.tick})
 
     def change_link(self, e):
         self.modes[tuple(e["ends"])] = e["mode"]
@@ -113,7 +120,7 @@ class Replay:
         if e.get("wait") in self.m.tagged:
             yield "D10 a wait shows its tag", self.closure(self.m.tagged[e["wait"]])
         if e["disk"] and e["state"] not in ("restoring", None):
-            yield "B19 B20 D60 a new disk has caught up", meet([self.shown[node, e["disk"] - 1], self.survived])
+            yield "B19 B20 D60 a new disk has caught up", meet([self.shown[node, e["disk"] - 1], self.survived[disk_of(e)]])
         if e["state"] == "current":
             since = max([t - STALE] + [at for at, _ in self.started[node] if at < t])
             follows = "train" in node and any("train" in peer for peer in self.peers[node])

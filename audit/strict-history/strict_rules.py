@@ -43,6 +43,12 @@ class RuleClients:
         user = r.choice(list(self.run.crew))
         return self.run.call(kind, node, *request, self.run.crew[user], user=user, **more)
 
+    @staticmethod
+    def replacing(r, node, collection, id):
+        """A query that names all of the record's values, or none."""
+        shown = attempt(node.get, collection, id, False, tags="true")
+        return dict(replaces=",".join(shown["tags"] if isinstance(shown, dict) and r.random() < 0.7 else []))
+
     def raise_level(self, r):
         node = r.choice(self.run.nodes)
         if self.run.writing and attempt(holds, node, self.levels[-1][1], 1) is True:
@@ -68,14 +74,16 @@ class RuleClients:
         if self.run.writing:
             id, n, method = str(int(now() * 2) - r.choice([0, 0, 0, 1, 20])), next(self.run.ids), r.choice(["PUT"] * 4 + ["PATCH", "DELETE", "POST"])
             body = dict(DELETE=None, POST={"$set": {"n": n}}).get(method, {"n": n})
-            self.write("sign", r, node, method, path("signed", id, merge="keep" if method == "POST" else r.choice(["keep", "latest"])), body, id=id, n=n, verb=method)
+            query = dict(merge="keep") if method == "POST" else r.choice([dict(merge="keep"), dict(merge="latest"), self.replacing(r, node, "signed", id)])
+            self.write("sign", r, node, method, path("signed", id, **query), body, id=id, n=n, verb=method)
         return r.random() * 0.4
 
     def trace(self, r, node):
         if self.run.writing:
             id, n, op = str(int(TRACED * r.random() ** 2)), next(self.run.ids), r.choice(["put", "patch", "patch", "update", "delete"])
             body = dict(delete=None, update={"$inc": {"sum": n}}).get(op, {"n": n})
-            url = path("traced", id, merge="keep" if op == "update" else r.choice(["keep", "keep", "latest"]))
+            query = dict(merge="keep") if op == "update" else r.choice([dict(merge="keep"), dict(merge="latest"), self.replacing(r, node, "traced", id)])
+            url = path("traced", id, **query)
             self.write("trace", r, node, "POST" if op == "update" else op.upper(), url, body, id=id, op=op, sent=body, is_outside=is_outside(node, id))
         return r.random() * 0.2
 
@@ -121,7 +129,7 @@ class CollectionRules:
         self.check_histories()
 
     def may_refuse(self, e):
-        must_check_record = e["kind"] == "grade" or e["kind"] == "sign" and e["verb"] != "PUT"
+        must_check_record = e["kind"] == "grade" or e["kind"] == "sign" and e["verb"] != "PUT" or "replaces" in e["url"]
         return (e["user"] or must_check_record) and self.judge.is_restoring(e) or self.judge.lacks_room(e)
 
     @staticmethod

@@ -347,7 +347,22 @@ def lose_every_file(h):
 
 
 def reclaim_too_early(h):
-    answered(h, "file")[0].update(status=410, got="")
+    e = next(e for e in answered(h, "file") if e.get("before") == e["n"])
+    e.update(status=410, got="", after=e["n"])
+
+
+def blame_an_earlier_upload(h):
+    """A new disk may have cost a record's first file. The 410 is for one that was uploaded later."""
+    sent = {e["lines"][0]["body"]["a"]: e for e in h if e["kind"] == "write" and e.get("is_upload")}
+    e = [e for e in answered(h, "file") if e["c"] == "f" and e.get("before") == e["n"]][-1]
+    earlier = next(x for x in sent.values() if x["lines"][0]["id"] == e["id"] and x["status"] == 200 and "wait_for" not in x["url"])
+    h += [dict(kind=kind, what="wipe", node=earlier["node"], t1=earlier["t1"]) for kind in ("fault", "fault-end")]
+    h.append(e | dict(status=410, got="", after=e["n"]))
+
+
+def serve_what_was_gone(h):
+    e = next(e for e in answered(h, "file") if "due" in e and e["n"] % 10)
+    h.append(e | dict(status=410, got="", t0=e["t0"] - 0.002, t1=e["t0"] - 0.001))
 
 
 def give_up_at_once(h):
@@ -379,6 +394,7 @@ FEATURES_SPOILERS = {
     "files": {
         serve_a_wrong_byte: "wrong byte", serve_a_cut_upload: "neither cut", lose_every_file: "file is kept",
         reclaim_too_early: "file is served", give_up_at_once: "file is served",
+        blame_an_earlier_upload: "file is served", serve_what_was_gone: "stays gone",
     },
 }
 

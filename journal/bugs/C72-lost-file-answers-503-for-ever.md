@@ -1,6 +1,6 @@
 # C72. A file that died with its author answers 503 for ever
 
-Status: fixed
+Status: mended
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # N823. A stranded train stops saying so once its writes have been reissued
 
-Status: open
+Status: mended
 
 Found by: the simulator, in `--scopes --damage --seed 908095572642` on f7b9dd67. No release had the bug.
 
@@ -14,8 +14,15 @@ We saw it again in `--scopes --seed 998404978778` on f6634d6d, when we let that 
 
 The train has logged the originals, and goes on offering them. The depot parks them, and discards them every five seconds, as it does with parcels that have copies. It declines such writes only if their sender has merely parked them. Each time that they are on their way again, the depot hopes that parcels will close the gap, and begins its 20 s afresh.
 
-We printed the depot's sets at each verdict to see this. The run also has two copies of that train. We did not check whether the bug needs them, or whether it is older than [the return of lost writes](../scoped-uploads.md#giving-lost-writes-back). The code that decides it is older.
+It needs no second copy of the train. The script showed a second cause, which needs no `accept-loss` at all. The depot also took back its word whenever it could not have taken a snapshot just then, for example because it was catching up with another depot.
 
-## What to try
+## Fix
 
-A depot could decline reissued writes from a scoped train even if that train has logged them, since no stream of that train can bring them. It has no scripted test yet.
+- A depot declines reissued writes from a scoped train even if that train has logged them, since that train sends no snapshot which could rely on their parcels. It looks at what it has reissued each time, and no longer only when an offer comes.
+- A train that has been found stranded stays so on that link until its gap has closed.
+
+`StrandedTrainTest` has a case for each cause, which fails without its fix, and one for a depot that restarts in between.
+
+## What is left
+
+The verdict belongs to the link. After each new link, a stranded train is `current` for the depot's 20 s of patience, as it was on its first. It then has all that the depots have, and also shows the lost writes.

@@ -1,17 +1,21 @@
-# N841: a depot can say `current` for a round trip before a relayed target reaches it
+# N841. A depot can say `current` for a round trip before a relayed target reaches it
 
-Status: open. It is known from the design, and no script shows it.
+Status: mended
 
-## What happens
+Found by: the author of the pause, from its design. No release had the bug.
 
-The fleet has ten depots or more. Depot A is catching up, and has no working link to depot C. Depot B waits for writes that C announced, and has a link without a stream to A. B holds that target back until A says that it is `current`, or sends it only every 4 s if they are in different trees. So A, and its trains, can say `current` for about one round trip while they lack those writes.
+## How it showed
 
-It needs a tree that has stalled, since the tree's own links still pass on every target, or a target that is under 4 s old in another tree.
+The fleet has ten depots or more. Depot A is catching up, and has no link to depot C. Depot B waits for writes that C announced, and has a link without a stream to A. B held that target back until A said that it was `current`, or sent it only every 4 s if they were in different trees. So A, and its trains, could say `current` for about one round trip while they lacked those writes.
 
-## Why it is so
+It needs a tree that has stalled, since the tree's own links pass on every target, or a target that is under 4 s old in another tree. B must also have lost its link to C, or A would share B's lag.
+
+The script showed a second case, which lasts longer. If B got the writes while it held the target back, it never sent that target. A was then `current` without them until a map of B's fell due.
+
+## Cause
 
 Without that pause, [sixty depots did not recover from an overload](../depots-in-trouble.md#recovery), because each sent every growth of its targets to every other.
 
-## What would mend it
+## Fix
 
-B could say in its status that it is holding targets back. A would then ask for them once it has nothing else to wait for, and become `current` only after the answer.
+B says once that it holds targets back, and A is not `current` until it has asked for them and had them. [The journal](../held-targets.md) has the design, its cost and its limits. Both cases in `HeldTargetsTest` fail without the fix.

@@ -25,7 +25,7 @@ Each replica keeps a definition of its own, and all that is asked of it is that 
 - A block is logged with the local definitions (`Openings`). A new clock loses any parent that is another writer's here.
 - A snapshot's map gains the parents that its source gives such a clock (`SnapshotClocks`), so that it means the same at both ends.
 - A planted clock, of which no write is held, loses its parents when a peer defines it otherwise. `Ancestry` plants nothing any more.
-- Peers compare fingerprints of their heads, and a requester can say what it lacks whatever its map seems to say (`DefinitionExchange`). [The protocol](../../docs/protocol.md#clocks-that-are-defined-twice) has the steps.
+- Peers compare fingerprints of their heads, and a requester can say what it lacks whatever its map seems to say (`DefinitionExchange`). [The protocol](../protocol-in-detail.md#clocks-that-are-defined-twice) has the steps.
 
 | what lost | why |
 |---|---|

@@ -16,7 +16,7 @@ Writes in a log that was set aside are taken back only once the replica holds al
 
 ## Mend
 
-The peer nearly always holds what those writes followed. So it is sent them *first*, straight from `salvage/`, and gets its verdict on the new log only once it has logged them (`SalvageSender`, and [the protocol](../../docs/protocol.md#writes-that-were-set-aside)).
+The peer nearly always holds what those writes followed. So it is sent them *first*, straight from `salvage/`, and gets its verdict on the new log only once it has logged them (`SalvageSender`, and [the protocol](../protocol-in-detail.md#writes-that-were-set-aside)).
 The rule for gaps is the one for taking writes back, held against the peer's map. The peer takes the sender to hold none of them.
 
 Afterwards all is as if they had been sent just before the damage, and the acknowledgement lost, which was handled already. They come back with the snapshot, are checked against the store, and only then leave `salvage/`.

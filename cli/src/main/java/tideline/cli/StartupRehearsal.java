@@ -33,6 +33,7 @@ public final class StartupRehearsal {
                 batch.append("\"id\":\"A" + i + "\",\"body\":{\"n\":" + i + "}}\n");
             }
             call(depot, "POST /v1/batch", batch.toString());
+            query(depot);
             try (Server train = start(dir, fleet, "train", "--peer=" + depot.listenAddress())) {
                 call(train, "PUT " + RECORD + "?wait_for=peer", "{\"note\":\"worn\",\"at\":[1.5]}");
                 call(train, "GET " + RECORD + "?wait_for=current&timeout=10s", "");
@@ -41,6 +42,15 @@ public final class StartupRehearsal {
                     call(train, "GET " + path, "");
                 }
             }
+        }
+    }
+
+    private static void query(Server server) throws IOException {
+        for (String members : List.of(
+                "'count':true,'selector':{'n':{'$gte':5}}",
+                "'selector':{'n':{'$in':[5,6]}},'sort':[{'n':'desc'}]",
+                "'sort':[{'_id':'desc'}],'limit':20")) {
+            call(server, "POST /v1/query", ("{'collection':'assets'," + members + "}").replace('\'', '"'));
         }
     }
 

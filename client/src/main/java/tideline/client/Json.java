@@ -16,7 +16,9 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
+import com.fasterxml.jackson.core.io.SegmentedStringWriter;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.core.util.BufferRecycler;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -24,6 +26,8 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SequenceWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
@@ -43,6 +47,7 @@ import java.sql.Timestamp;
 import java.util.Calendar;
 import java.util.Date;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -122,6 +127,21 @@ public final class Json {
     /** To compare what was read, in which the text "NaN" may have become a double. It is not for sending. */
     static Json ofRead(Object value) {
         return new Json(unchecked(() -> MAPPER.writeValueAsString(value)));
+    }
+
+    /** Each edit on a line. They share a generator, since making one costs more than writing an edit does. */
+    static String linesOf(List<Edit> edits) {
+        return unchecked(() -> {
+            var text = new SegmentedStringWriter(new BufferRecycler());
+            try (SequenceWriter lines = MAPPER.writerFor(Edit.class)
+                    .withRootValueSeparator("\n")
+                    .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+                    .writeValues(text)) {
+                lines.writeAll(edits);
+            }
+            text.write('\n');
+            return text.getAndClear();
+        });
     }
 
     static Json ofSelector(Object selector) {

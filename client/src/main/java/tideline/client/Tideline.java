@@ -1,7 +1,5 @@
 package tideline.client;
 
-import static java.util.stream.Collectors.joining;
-
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.InputStream;
@@ -306,8 +304,7 @@ public final class Tideline implements AutoCloseable {
     }
 
     private Saved save(List<Edit> batch, Wait wait) {
-        String lines = batch.stream().map(edit -> Json.of(edit).toString()).collect(joining("\n", "", "\n"));
-        var answer = http.post(Target.of("batch"), wait, lines, idempotencyKey);
+        var answer = http.post(Target.of("batch"), wait, Json.linesOf(batch), idempotencyKey);
         List<Tag> tags = http.parse(answer, Tags.class).tags();
         return new Saved(tags, wait.wasMet(answer.status()), answer.isOutsideScope());
     }

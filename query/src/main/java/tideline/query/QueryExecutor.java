@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Key;
 import tideline.record.Merged;
@@ -62,7 +61,6 @@ public final class QueryExecutor {
     private final class Matches implements CandidateSource.Visitor {
         private final Consumer<SortKey> found;
         private final boolean needsKeys;
-        private final Predicate<String> isRead = fieldsRead::contains;
 
         Matches(Consumer<SortKey> found, boolean needsKeys) {
             this.needsKeys = needsKeys;
@@ -82,11 +80,8 @@ public final class QueryExecutor {
         }
 
         private @Nullable SortKey keyIfMatch(Key key, StoredRecord stored, Runnable requireWanted) {
-            if (!(stored.visible(key, isRead) instanceof Merged record)) {
-                return null;
-            }
-            Document document = new RecordDocument(record, fieldsRead, requireWanted);
-            if (!query.selector().matches(document)) {
+            Document document = RecordDocument.of(key, stored, fieldsRead, requireWanted);
+            if (document == null || !query.selector().matches(document)) {
                 return null;
             }
             return needsKeys ? query.sort().keyOf(document, key.id().getBytes(UTF_8)) : SortKey.UNKNOWN;

@@ -1,23 +1,21 @@
 package tideline.query;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tideline.record.Field;
+import tideline.record.FieldLookup;
+import tideline.record.Key;
 import tideline.record.Merged;
+import tideline.record.entry.StoredRecord;
+import tideline.record.merge.RecordState;
+import tideline.record.merge.SurvivingFields;
 
-/** A record's body as a selector sees it. The record may be larger than the heap, so only a little of it is kept. */
+/** A record's body as a selector sees it. */
 final class RecordDocument implements Document {
-    /** Any field beyond these is looked up afresh, which is slow but takes no memory. */
-    private static final int MAX_KEPT_BYTES = 8 << 20;
-
-    private final Merged record;
+    private final Key key;
+    private final FieldLookup fields;
     private final Runnable requireWanted;
-    private final Map<String, byte[]> kept = new HashMap<>();
-    private boolean keptAll = true;
 
     /** Conditions mostly come in runs on one field. Only one is kept parsed, as that takes thirty times its size. */
     private @Nullable String parsedName;
@@ -29,29 +27,33 @@ final class RecordDocument implements Document {
      * @param requireWanted throws if the answer is no longer wanted. One record can take seconds.
      */
     RecordDocument(Merged record, Set<String> fields, Runnable requireWanted) {
-        this.record = record;
+        this(record.key(), new MergedFields(record, fields, requireWanted), requireWanted);
+    }
+
+    private RecordDocument(Key key, FieldLookup fields, Runnable requireWanted) {
+        this.key = key;
+        this.fields = fields;
         this.requireWanted = requireWanted;
-        long keptBytes = 0;
-        for (var body = record.body().iterator(); keptAll && kept.size() < fields.size() && body.hasNext(); ) {
-            Field field = body.next();
-            if (fields.contains(field.name())) {
-                kept.put(field.name(), field.json());
-                keptBytes += field.heapBytes();
-                keptAll = keptBytes <= MAX_KEPT_BYTES;
-            }
+    }
+
+    /** Null if the record does not exist. Most are not merged whole. */
+    static @Nullable RecordDocument of(Key key, StoredRecord stored, Set<String> fields, Runnable requireWanted) {
+        if (stored instanceof RecordState state && SurvivingFields.of(state) instanceof FieldLookup inPlace) {
+            return new RecordDocument(key, inPlace, requireWanted);
         }
+        return stored.visible(key) instanceof Merged record ? new RecordDocument(record, fields, requireWanted) : null;
     }
 
     @Override
     public List<JsonValue> at(FieldPath path) {
         if (path.isId()) {
-            return List.of(JsonValue.of(record.key().id()));
+            return List.of(JsonValue.of(key.id()));
         }
         if (!path.field().equals(parsedName)) {
             parsedName = path.field();
-            parsed = jsonOf(parsedName) instanceof byte[] json ? JsonValue.parse(json) : JsonValue.MISSING;
+            parsed = fields.jsonOf(parsedName) instanceof byte[] json ? JsonValue.parse(json) : JsonValue.MISSING;
         }
-        if (!(parsed instanceof JsonValue.Scalar) || !keptAll) {
+        if (!(parsed instanceof JsonValue.Scalar)) {
             requireWanted.run();
         }
         return path.valuesIn(parsed);
@@ -59,15 +61,10 @@ final class RecordDocument implements Document {
 
     @Override
     public boolean anyConflictAt(FieldPath path, Predicate<Document> test) {
-        for (Merged.Conflict conflict : record.conflicts()) {
-            if (conflict.field().name().equals(path.field())) {
-                requireWanted.run();
-                if (test.test(new Conflicting(path.valuesIn(conflict.field().json()), this))) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        return fields.anyConflict(path.field(), json -> {
+            requireWanted.run();
+            return test.test(new Conflicting(path.valuesIn(json), this));
+        });
     }
 
     @Override
@@ -87,17 +84,5 @@ final class RecordDocument implements Document {
         public void requireWanted() {
             whole.requireWanted();
         }
-    }
-
-    private byte @Nullable [] jsonOf(String name) {
-        if (keptAll || kept.containsKey(name)) {
-            return kept.get(name);
-        }
-        for (Field field : record.body()) {
-            if (field.name().equals(name)) {
-                return field.json();
-            }
-        }
-        return null;
     }
 }

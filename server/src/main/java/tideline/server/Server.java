@@ -39,8 +39,10 @@ import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.ScopeStatus;
 import tideline.server.api.call.Subscribers;
 import tideline.server.api.feeds.FeedEpochs;
+import tideline.server.api.records.KeyAges;
 import tideline.server.api.records.OwedByCopies;
 import tideline.server.api.records.PutsWhileRestoring;
+import tideline.server.api.records.RepeatedWrites;
 import tideline.server.api.rules.RuleDirectory;
 import tideline.server.disk.CopyDetector;
 import tideline.server.disk.Quarantine;
@@ -99,6 +101,7 @@ public final class Server implements AutoCloseable {
     private final BlockingReplica blockingReplica;
     private final Subscribers subscribers;
     private final OwedByCopies owed;
+    private final RepeatedWrites repeats;
     private final HttpService http;
     private final ClientPort clients;
     private final Channel clientPort;
@@ -112,14 +115,14 @@ public final class Server implements AutoCloseable {
 
     /** Returns once the replica has recovered, and answers clients and peers. */
     public static Server start(Config config) throws StartupException {
-        return start(config, new ClientPort());
+        return start(config, new ClientPort(), null);
     }
 
-    private static Server start(Config config, ClientPort clients) throws StartupException {
+    private static Server start(Config config, ClientPort clients, @Nullable KeyAges keyAges) throws StartupException {
         NativeLibraries.load(config.security().tls() != null);
         var resources = new ResourceStack();
         try {
-            var server = new Server(config, resources, clients);
+            var server = new Server(config, resources, clients, keyAges);
             server.openDoors();
             return server;
         } catch (IOException
@@ -138,7 +141,8 @@ public final class Server implements AutoCloseable {
         }
     }
 
-    private Server(Config config, ResourceStack resources, ClientPort clients) throws IOException, StartupException {
+    private Server(Config config, ResourceStack resources, ClientPort clients, @Nullable KeyAges keyAges)
+            throws IOException, StartupException {
         RandomGenerator random = new SecureRandom();
         this.config = config;
         this.resources = resources;
@@ -209,6 +213,7 @@ public final class Server implements AutoCloseable {
             replica.awaitWiderScope(this::widenScope);
         }
         subscribers = Subscribers.to(stored.store().changes());
+        repeats = new RepeatedWrites(blockingReplica, keyAges);
         var api = new HttpApi(
                 config.replica().name(),
                 config.replica().role(),
@@ -219,6 +224,7 @@ public final class Server implements AutoCloseable {
                 feedEpochs,
                 subscribers,
                 new PutsWhileRestoring(folder.putsWhileRestoring(), replica::restoringSpell),
+                repeats,
                 guard::tokens,
                 new UserDirectory(stored.store(), () -> replica.state() == ReplicaState.RESTORING, replica::noteDamage),
                 new RuleDirectory(stored.store(), replica::noteDamage),
@@ -268,7 +274,8 @@ public final class Server implements AutoCloseable {
         // Peers know only the port that the system chose.
         Config samePort = config.withListen(listenAddress());
         close(Duration.ofMinutes(1), true);
-        return start(samePort, clients);
+        // Whatever damaged the store may have taken idempotency records too.
+        return start(samePort, clients, keepsStore ? repeats.ages() : null);
     }
 
     private void close(Duration patience, boolean startsAgain) {

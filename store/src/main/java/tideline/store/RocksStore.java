@@ -156,12 +156,12 @@ public final class RocksStore implements Store {
 
     @Override
     public View view() {
-        return openView();
+        return openView().chargedTo(deletionCompactor.readOverhead());
     }
 
     @Override
     public View lastingView() {
-        return openLastingView();
+        return openLastingView().chargedTo(deletionCompactor.readOverhead());
     }
 
     @Override

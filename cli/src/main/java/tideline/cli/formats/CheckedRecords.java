@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharsetEncoder;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,12 +67,11 @@ public final class CheckedRecords {
 
     private void check() throws IOException {
         var seen = new LongHashSet();
-        CharsetEncoder utf8 = UTF_8.newEncoder();
         MessageDigest hash = Checksums.sha256();
         forEachWithKey((record, key) -> {
             count++;
             requireSmallFields(record);
-            requireUnicode(record, key, utf8);
+            requireUnicode(record, key);
             byte[] digest = hash.digest((key.collection() + "/" + key.id()).getBytes(UTF_8));
             if (!seen.add(ByteBuffer.wrap(digest).getLong())) {
                 throw new IllegalArgumentException(
@@ -143,11 +141,21 @@ public final class CheckedRecords {
     }
 
     /** JSON can escape half of a surrogate pair, and a replica takes that only in a value. */
-    private static void requireUnicode(SourceRecord record, Key key, CharsetEncoder utf8) {
-        if (!utf8.canEncode(key.id()) || !record.fields().keySet().stream().allMatch(utf8::canEncode)) {
+    private static void requireUnicode(SourceRecord record, Key key) {
+        if (!isUnicode(key.id()) || !record.fields().keySet().stream().allMatch(CheckedRecords::isUnicode)) {
             throw new IllegalArgumentException(
                     record.place() + ": its id or a field's name holds half of a surrogate pair");
         }
+    }
+
+    /** Only text with a surrogate is worth an encoder. */
+    private static boolean isUnicode(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (Character.isSurrogate(text.charAt(i))) {
+                return UTF_8.newEncoder().canEncode(text);
+            }
+        }
+        return true;
     }
 
     /** A record may be larger than one write, since it can be split between its fields. */

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.base.disk.FileTrees;
@@ -37,6 +39,7 @@ import tideline.server.certs.CertificateAuthority;
 
 /** What docs/runbook.md asks of an operator, on a replica with TLS on its links, HTTPS and tokens. */
 @Timeout(180)
+@Execution(ExecutionMode.CONCURRENT)
 class OperatorIT {
     private static final String LAUNCHER = System.getProperty("tideline.home") + "/bin/tideline";
 

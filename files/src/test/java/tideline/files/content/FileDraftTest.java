@@ -29,6 +29,10 @@ class FileDraftTest {
                 HexFormat.of().formatHex(Checksums.sha256().digest(bytes)),
                 name.id().hashHex());
 
+        var hasher = new FileHasher(size);
+        hasher.append(bytes);
+        assertEquals(name.id(), hasher.finish());
+
         var read = new ByteArrayOutputStream();
         for (int chunk = 1; chunk <= name.id().lastChunk(); chunk++) {
             read.writeBytes(FileChunks.read(disk, name, chunk));

@@ -27,9 +27,10 @@ class BenchIT {
         assertEquals(0, report.path("snapshots").asInt(-1));
         assertEquals(0, report.path("compacted").asInt(-1));
         assertTrue(report.path("records_modelled").asInt() > 100);
-        // It was 10.3 when this bound was set.
+        // Heartbeats and live writes add bytes for as long as it lasts. BacklogSizeTest bounds the encoding alone.
+        double most = 12.4 + 0.4 * report.required("seconds").asDouble();
         double bytesPerWrite = report.path("link_bytes_per_write").asDouble();
-        assertTrue(bytesPerWrite > 5 && bytesPerWrite < 13, bytesPerWrite + " bytes a write");
+        assertTrue(bytesPerWrite > 5 && bytesPerWrite < most, report::toString);
     }
 
     @Test

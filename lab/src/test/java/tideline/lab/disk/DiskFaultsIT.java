@@ -225,7 +225,11 @@ class DiskFaultsIT {
             while (FileTrees.sizeBytes(disk.path().resolve("indexes")) < 2 << 20) {
                 Thread.sleep(100);
             }
+            // An index that is still growing would drop itself as the disk filled, and the ballast would take its room.
+            train.pause();
             disk.fill();
+            assertTrue(FileTrees.sizeBytes(disk.path().resolve("indexes")) > 0);
+            train.resume();
 
             notes.write(depot.api(), 5, 50_000);
 

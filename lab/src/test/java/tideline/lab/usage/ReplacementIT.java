@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
+import tideline.lab.measure.Parallel;
 import tideline.sync.model.Role;
 import tideline.testkit.link.LinkProxy;
 
@@ -82,13 +83,27 @@ class ReplacementIT extends BusyFleet {
     }
 
     private void startAndPark() throws Exception {
+        // A train that met its second choice first would move back minutes later, and so seem disturbed.
+        List<ReplicaProcess> depots = List.of(depot, near, far);
+        Parallel.forEach(depots, ReplicaProcess::start);
+        for (ReplicaProcess each : depots) {
+            untilSynced(each);
+        }
         startUnderLoad(depot, near, far, train, bystander);
+        untilServedBy(near, train);
+        untilServedBy(far, bystander);
         untilSynced(parked);
         linksOf(parked).forEach(LinkProxy::cut);
         for (ReplicaProcess each : List.of(near, far)) {
             while (each.api().get("/v1/clocks").json().path("oldest").isEmpty()) {
                 Thread.sleep(500);
             }
+        }
+    }
+
+    private static void untilServedBy(ReplicaProcess depot, ReplicaProcess train) throws Exception {
+        while (!train.api().status().path("source").asText().equals(depot.spec().name())) {
+            Thread.sleep(100);
         }
     }
 

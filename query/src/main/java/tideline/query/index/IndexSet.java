@@ -1,5 +1,7 @@
 package tideline.query.index;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +57,9 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
     private final Queue<IndexMaintainer> dropped = new ConcurrentLinkedQueue<>();
     private volatile List<IndexDefinition> definitions = List.of();
 
+    /** Each is a hash, which would cost every query more than its plan does. */
+    private volatile Map<IndexDefinition, String> folderNames = Map.of();
+
     /** Why the definitions may be out of date. */
     private volatile @Nullable StoreDamagedException unreadable;
 
@@ -99,7 +104,7 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
     /** Null if it is no longer defined, or needs no files. */
     @Nullable
     IndexMaintainer maintainerOf(IndexDefinition definition) {
-        return maintainers.get(definition.folderName());
+        return maintainers.get(folderNames.getOrDefault(definition, ""));
     }
 
     /** Starts the index of conflicts if need be. */
@@ -149,6 +154,7 @@ final class IndexSet implements DiskBudget.Holder, AutoCloseable {
                 wanted.put(CONFLICTS, new ConflictIndexer());
             }
             keepOnly(wanted);
+            folderNames = defined.stream().collect(toMap(definition -> definition, IndexDefinition::folderName));
             definitions = defined;
         } finally {
             defining.unlock();

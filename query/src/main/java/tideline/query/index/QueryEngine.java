@@ -155,7 +155,7 @@ public final class QueryEngine implements AutoCloseable {
             indexes.wake();
             return false;
         } finally {
-            if (wasIdle || maintainer.index().state() != before) {
+            if (wasIdle || maintainer.index().state().levels() != before.levels()) {
                 // There is a new level to merge, or work that was put off.
                 indexes.wake();
             }

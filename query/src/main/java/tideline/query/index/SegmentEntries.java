@@ -33,8 +33,8 @@ final class SegmentEntries {
 
     private int end;
 
-    /** If descending, the span's entries that are still to come. */
-    private int lowest;
+    /** If descending, the span's entries that are still to come. Most walks end early, so its start is never sought. */
+    private byte[] start = {};
 
     private int top;
 
@@ -101,16 +101,34 @@ final class SegmentEntries {
     }
 
     private boolean startStretch() {
-        while (top <= lowest) {
+        while (descending ? !stepDown() : next >= end) {
             if (!spans.hasNext()) {
                 return false;
             }
             Span span = spans.next();
-            lowest = entries.firstAtOrAfter(startOf(span));
-            top = entries.firstAtOrAfter(span.until());
+            if (descending) {
+                start = startOf(span);
+                top = entries.firstAtOrAfter(span.until());
+            } else {
+                next = entries.firstAtOrAfter(startOf(span));
+                end = entries.firstAtOrAfter(span.until());
+            }
         }
+        return true;
+    }
+
+    /** To the entries with the span's next lower place, if it has one. */
+    private boolean stepDown() {
+        if (top == 0) {
+            return false;
+        }
+        entries.moveTo(top - 1);
+        if (Arrays.compareUnsigned(entries.key(), 0, entries.keySize(), start, 0, start.length) < 0) {
+            return false;
+        }
+        byte[] place = Arrays.copyOf(entries.key(), placeSize());
         end = top;
-        next = descending ? firstWithPlaceOf(top - 1) : lowest;
+        next = entries.firstAtOrAfter(Arrays.compareUnsigned(place, start) < 0 ? start : place);
         top = next;
         return true;
     }
@@ -122,11 +140,6 @@ final class SegmentEntries {
                                 new ByteWriter().raw(span.from()))
                         .toBytes()
                 : span.from();
-    }
-
-    private int firstWithPlaceOf(int entry) {
-        entries.moveTo(entry);
-        return Math.max(lowest, entries.firstAtOrAfter(Arrays.copyOf(entries.key(), placeSize())));
     }
 
     private int placeSize() {

@@ -6,6 +6,7 @@ import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -110,16 +111,20 @@ public final class Block {
                 decoded.lastUserChanges(),
                 decoded.tags.isSparse,
                 decoded.size());
-        ByteWriter out = new ByteWriter(256 + 20 * decoded.size());
+        Block block = of(header, 20 * decoded.size(), packer -> BlockBody.write(decoded, packer));
+        block.lastReplaced = decoded.replacements.lastTags();
+        return block;
+    }
+
+    static Block of(BlockHeader header, int likelyBytes, Consumer<BitPacker> body) {
+        ByteWriter out = new ByteWriter(256 + likelyBytes);
         try (BitPacker packer = new BitPacker(out)) {
             header.writeTo(packer);
             int bodyOffset = out.size();
-            BlockBody.write(decoded, packer);
+            body.accept(packer);
             out.fixedInt(Checksums.of(out.buffer(), 0, out.size()));
             MalformedException.unless(out.size() <= MAX_BYTES, "a write is too large for a block");
-            var block = new Block(out.toBytes(), header, bodyOffset);
-            block.lastReplaced = decoded.replacements.lastTags();
-            return block;
+            return new Block(out.toBytes(), header, bodyOffset);
         }
     }
 
@@ -165,6 +170,11 @@ public final class Block {
 
     public boolean isSparse() {
         return header.isSparse();
+    }
+
+    /** Whether it is sparse, and has whole ranges of keys, and so some rows from beside the scope. See {@link KeySplit#asBlock}. */
+    public boolean isSplit() {
+        return isSparse() && bytes[bodyOffset] == SplitBody.MARK;
     }
 
     /** About how much memory {@link #decoded} takes, with names counted once for every write that has them. */
@@ -295,7 +305,9 @@ public final class Block {
 
     private DecodedBlock decode() {
         try (BitUnpacker unpacker = new BitUnpacker(bytes, bodyOffset, bytes.length - Integer.BYTES)) {
-            DecodedBlock decoded = isTrimmed() ? decodeTrimmed() : BlockBody.read(header, unpacker);
+            DecodedBlock decoded = isTrimmed()
+                    ? decodeTrimmed()
+                    : isSplit() ? SplitBody.read(header, unpacker.in) : BlockBody.read(header, unpacker);
             MalformedException.unless(decoded.rawBytes() == rawBytes(), "size does not match the header");
             MalformedException.unless(
                     isSparse()

@@ -86,6 +86,23 @@ final class BlockBuilder {
         text = new byte[48 * capacity + TextSlices.SLACK];
     }
 
+    /** Whether no choice of their rows has too many names for a block. */
+    static boolean haveFewNames(List<DecodedBlock> blocks) {
+        return blocks.stream()
+                        .flatMap(block -> block.shapes().stream())
+                        .flatMap(shape -> shape.names().stream())
+                        .distinct()
+                        .limit(FULL_DISTINCT_NAMES)
+                        .count()
+                < FULL_DISTINCT_NAMES;
+    }
+
+    /** Whether there is room for any such rows that {@link #haveFewNames}, be their raw bytes all text or all lists of names. */
+    static boolean surelyHolds(long rows, long rawBytes) {
+        long mostBytes = Math.min(FULL_TEXT_BYTES, FieldNameLists.MAX_LISTED * DecodedBlock.FIELD_BYTES);
+        return rows <= Block.MAX_WRITES && rawBytes - (rows - 1) * DecodedBlock.ROW_BYTES < mostBytes;
+    }
+
     /**
      * False if there is no room. There always is for a first write.
      *

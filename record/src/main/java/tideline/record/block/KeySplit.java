@@ -17,11 +17,29 @@ import tideline.record.column.BitUnpacker;
  *
  * @param outline a sparse block that accounts for all the writes, and has no rows
  * @param bodies one for each part: the gaps between its rows' places, and then the rows as a sparse block has them
+ * @param isPlain whether it changes no user and has few names, so that its parts can make a block without being decoded
  */
-public record KeySplit(Block outline, List<Part> parts, List<byte[]> bodies) {
+public record KeySplit(Block outline, List<Part> parts, List<byte[]> bodies, boolean isPlain) {
     /** Some rows whose keys lie from one key until before another. Rows that are too many for a block make several parts. */
     @SuppressWarnings("ArrayRecordComponent")
     public record Part(byte[] fromKey, byte[] untilKey, int rows, int rawBytes) {}
+
+    /** A part's rows, and the place of each in the stretch. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Decoded(int[] places, DecodedBlock rows) {
+        static Decoded of(BlockHeader stretch, int rows, int rawBytes, byte[] body) {
+            try (var unpacker = new BitUnpacker(body, 0, body.length)) {
+                int[] places =
+                        unpacker.numbers(rows).allBelow((int) stretch.ranges().writeCount());
+                for (int row = 1; row < places.length; row++) {
+                    places[row] += places[row - 1];
+                }
+                var header =
+                        new BlockHeader(rawBytes, stretch.highestStamp(), stretch.ranges(), ClockMap.EMPTY, true, rows);
+                return new Decoded(places, BlockBody.read(header, unpacker));
+            }
+        }
+    }
 
     /** How many of the first blocks can be split together. */
     public static int countJoinable(List<Block> blocks) {
@@ -46,8 +64,11 @@ public record KeySplit(Block outline, List<Part> parts, List<byte[]> bodies) {
                 .reduce((first, next) -> Objects.requireNonNull(first.followedBy(next)))
                 .orElseThrow();
         long highestStamp = blocks.stream().mapToLong(Block::highestStamp).max().orElseThrow();
-        var split = new KeySplit(Excerpt.outlineOf(ranges, highestStamp), new ArrayList<>(), new ArrayList<>());
         List<DecodedBlock> decoded = blocks.stream().map(Block::decoded).toList();
+        boolean isPlain = BlockBuilder.haveFewNames(decoded)
+                && blocks.stream().allMatch(block -> block.lastUserChanges().isEmpty());
+        var split =
+                new KeySplit(Excerpt.outlineOf(ranges, highestStamp), new ArrayList<>(), new ArrayList<>(), isPlain);
         var cuts = new KeyCuts(decoded, count);
         PlacedRows[] ofRange = new PlacedRows[cuts.rangeCount()];
         Arrays.setAll(ofRange, _ -> new PlacedRows(decoded));
@@ -86,24 +107,31 @@ public record KeySplit(Block outline, List<Part> parts, List<byte[]> bodies) {
         var chosen = new PlacedRows(decoded);
         for (int source = 0; source < parts.size(); source++) {
             Part part = parts.get(source);
-            byte[] body = bodies.get(source);
-            try (var unpacker = new BitUnpacker(body, 0, body.length)) {
-                int[] places = unpacker.numbers(part.rows()).allBelow(outline.writeCount());
-                for (int row = 1; row < places.length; row++) {
-                    places[row] += places[row - 1];
-                }
-                var header = new BlockHeader(
-                        part.rawBytes(), outline.highestStamp(), outline.ranges(), ClockMap.EMPTY, true, part.rows());
-                DecodedBlock rows = BlockBody.read(header, unpacker);
-                decoded.add(rows);
-                for (int row : Excerpt.within(lacked, rows, filter.rowsOf(rows))) {
-                    chosen.add(places[row], source, row);
-                }
+            var one = Decoded.of(outline.header(), part.rows(), part.rawBytes(), bodies.get(source));
+            decoded.add(one.rows());
+            for (int row : Excerpt.within(lacked, one.rows(), filter.rowsOf(one.rows()))) {
+                chosen.add(one.places()[row], source, row);
             }
         }
         chosen.sortByPlace();
         DecodedBlock rows = chosen.gather(0, lacked);
         return rows.size() < chosen.size() ? null : new Excerpt(rows, outline.highestStamp());
+    }
+
+    /** A sparse block with all the rows of its parts, as they are stored. Null if only decoding them could show that they fit. */
+    public @Nullable Block asBlock() {
+        long rows = parts.stream().mapToLong(Part::rows).sum();
+        long rawBytes = parts.stream().mapToLong(Part::rawBytes).sum();
+        if (!isPlain || parts.size() > SplitBody.MOST_PARTS || !BlockBuilder.surelyHolds(rows, rawBytes)) {
+            return null;
+        }
+        var header = new BlockHeader(
+                (int) rawBytes, outline.highestStamp(), outline.ranges(), ClockMap.EMPTY, true, (int) rows);
+        return Block.of(header, outline.bytes().length + storedBytes(), packer -> SplitBody.write(this, packer.out));
+    }
+
+    public int storedBytes() {
+        return bodies.stream().mapToInt(body -> body.length).sum();
     }
 
     private static byte[] encode(DecodedBlock rows, PlacedRows placed, int first) {

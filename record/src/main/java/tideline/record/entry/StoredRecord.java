@@ -2,7 +2,6 @@ package tideline.record.entry;
 
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
@@ -24,11 +23,6 @@ public interface StoredRecord {
     /** The record as readers see it, or null if it does not exist. */
     @Nullable
     Merged visible(Key key);
-
-    /** The same, but it may leave out the fields that are not wanted. */
-    default @Nullable Merged visible(Key key, Predicate<String> isWanted) {
-        return visible(key);
-    }
 
     /** Whether every entry came from these writes. If any other write to the record is held, it has changed nothing. */
     boolean isWithin(CachedCausalContext writes);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
@@ -72,12 +71,7 @@ public record RecordState(byte[] bytes) implements StoredRecord {
 
     @Override
     public @Nullable Merged visible(Key key) {
-        return visible(key, _ -> true);
-    }
-
-    @Override
-    public @Nullable Merged visible(Key key, Predicate<String> isWanted) {
-        return VisibleRecords.of(key, survivors(), isWanted);
+        return VisibleRecords.of(key, survivors());
     }
 
     @Override
@@ -153,7 +147,7 @@ public record RecordState(byte[] bytes) implements StoredRecord {
 
     /** What is left of each write, highest stamp first. */
     public List<RecordVersion> survivors() {
-        List<RecordVersion> versions = new ArrayList<>();
+        List<RecordVersion> versions = new ArrayList<>(2);
         // A contended record has thousands of tombstones and few values, so tombstones are passed over unless they
         // matter.
         int firstTombstone = bytes.length;

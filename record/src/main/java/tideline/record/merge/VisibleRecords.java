@@ -3,7 +3,6 @@ package tideline.record.merge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -21,11 +20,8 @@ final class VisibleRecords {
 
     private VisibleRecords() {}
 
-    /**
-     * @param survivors highest stamp first
-     * @param isWanted any other field may be left out
-     */
-    static @Nullable Merged of(Key key, List<RecordVersion> survivors, Predicate<String> isWanted) {
+    /** @param survivors highest stamp first */
+    static @Nullable Merged of(Key key, List<RecordVersion> survivors) {
         RecordVersion newest = null;
         List<Value> values = new ArrayList<>();
         for (RecordVersion version : survivors) {
@@ -33,7 +29,7 @@ final class VisibleRecords {
             if (names.hasParts) {
                 return UpdatedRecords.visible(key, survivors);
             }
-            if (addValues(version, names, isWanted, values) && newest == null) {
+            if (addValues(version, names, values) && newest == null) {
                 newest = version;
             }
         }
@@ -47,9 +43,8 @@ final class VisibleRecords {
         return merged(key, newest, values);
     }
 
-    /** Adds the wanted ones in order of name. Returns whether the version has any value or claim left, wanted or not. */
-    private static boolean addValues(
-            RecordVersion version, NameList list, Predicate<String> isWanted, List<Value> values) {
+    /** Adds them in order of name. Returns whether the version has any value or claim left. */
+    private static boolean addValues(RecordVersion version, NameList list, List<Value> values) {
         @Nullable Value[] ranked = new Value[list.fieldCount];
         byte[] bytes = version.values().bytes();
         boolean hasAny = false;
@@ -57,7 +52,7 @@ final class VisibleRecords {
             var value = new EntrySlice(bytes, from, EntrySlice.endOf(bytes, from));
             from = value.to();
             hasAny |= !value.isNone();
-            if (!value.isNone() && list.names[i] instanceof String name && isWanted.test(name)) {
+            if (!value.isNone() && list.names[i] instanceof String name) {
                 ranked[list.ranks[i]] = new Value(new Field(name, value.content()), version);
             }
         }

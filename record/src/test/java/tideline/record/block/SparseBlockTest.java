@@ -3,6 +3,7 @@ package tideline.record.block;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -84,6 +85,43 @@ class SparseBlockTest {
         assertEquals(
                 writesOf(slice(log.subList(1, log.size()), scope)),
                 writesOf(Excerpt.pack(List.of(split.excerpt(RowFilter.of(scope), rest)))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void storedPartsMakeASliceWithAllTheirRowsInLogOrder(int seed) {
+        RangeSet scope = SCOPES.get(seed % SCOPES.size());
+        List<Block> log = logOf(seed);
+        KeySplit split = touchedBy(scope, KeySplit.of(log, 1 + seed % 7 * 10));
+
+        Block stored = Block.parse(new HeaderCoder().restore(new HeaderCoder().abridge(split.asBlock())));
+
+        assertTrue(stored.isSplit());
+        assertEquals(split.outline().ranges(), stored.ranges());
+        List<Write> rows = stored.writes();
+        assertEquals(writesOf(log).stream().filter(rows::contains).toList(), rows);
+        assertEquals(
+                writesOf(slice(log, scope)),
+                rows.stream().filter(write -> scope.contains(write.key())).toList());
+        CausalContext held = CausalContext.ofTicks(log.getFirst().ranges().ends());
+        assertEquals(
+                rows.stream().filter(write -> !held.covers(write.tag())).toList(),
+                writesOf(Blocks.without(List.of(stored), held)));
+    }
+
+    @Test
+    void partsThatOnlyDecodingCouldVouchForMakeNoSlice() {
+        List<Field> fields = IntStream.range(0, 1 << 15)
+                .mapToObj(name -> Field.of("%05d".formatted(name), "1"))
+                .toList();
+        var tag = new Tag(7, 2);
+        for (Write write : List.of(
+                new Write(tag, 1, Op.PUT, Merge.KEEP, new Key(Key.USERS, "id"), List.of(), List.of()),
+                new Write(tag, 1, Op.PUT, Merge.KEEP, new Key("c", "id"), fields, List.of()),
+                put(7, 2, '"' + "x".repeat(4 << 20) + '"'))) {
+            assertNull(
+                    KeySplit.of(Blocks.encode(List.of(write), new Lineage()), 4).asBlock());
+        }
     }
 
     @ParameterizedTest
@@ -221,9 +259,11 @@ class SparseBlockTest {
     @Test
     void aDamagedSliceIsRefusedOrHasOnlyRowsWithinItsSpans() {
         var random = new Random(1);
-        for (int seed = 0; seed < 40; seed++) {
-            byte[] sent = new HeaderCoder()
-                    .abridge(slice(logOf(seed), SCOPES.get(seed % 3)).getFirst());
+        for (int seed = 0; seed < 80; seed++) {
+            Block slice = seed < 40
+                    ? slice(logOf(seed), SCOPES.get(seed % 3)).getFirst()
+                    : KeySplit.of(logOf(seed - 40), 4).asBlock();
+            byte[] sent = new HeaderCoder().abridge(slice);
             for (int attempt = 0; attempt < 100; attempt++) {
                 byte[] damaged = Arrays.copyOf(sent, sent.length - Integer.BYTES);
                 damaged[random.nextInt(damaged.length)] ^= (byte) (1 << random.nextInt(8));
@@ -295,7 +335,8 @@ class SparseBlockTest {
         return new KeySplit(
                 split.outline(),
                 touched.stream().map(split.parts()::get).toList(),
-                touched.stream().map(split.bodies()::get).toList());
+                touched.stream().map(split.bodies()::get).toList(),
+                split.isPlain());
     }
 
     private static List<Write> writesOf(List<Block> blocks) {

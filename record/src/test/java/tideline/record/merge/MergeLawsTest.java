@@ -1,18 +1,22 @@
 package tideline.record.merge;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tideline.base.bytes.ByteWriter;
 import tideline.clock.Tag;
 import tideline.record.Field;
+import tideline.record.FieldLookup;
 import tideline.record.Key;
 import tideline.record.Merge;
+import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Replaced;
 import tideline.record.Write;
@@ -47,12 +51,39 @@ class MergeLawsTest {
         }
     }
 
+    @Test
+    void fieldsThatAreFoundInPlaceAreThoseOfTheMergedRecord() {
+        int foundInPlace = 0;
+        for (int seed = 0; seed < 20_000; seed++) {
+            var random = new Random(seed);
+            var some = new ByteWriter();
+            anyWrites(random).stream().filter(_ -> random.nextInt(3) == 0).forEach(part -> some.raw(part.bytes()));
+            var state = new RecordState(some.toBytes());
+
+            if (SurvivingFields.of(state) instanceof FieldLookup fields) {
+                foundInPlace++;
+                List<Field> body = new ArrayList<>();
+                List<Field> losers = new ArrayList<>();
+                for (String name : List.of("a", "b", "c")) {
+                    Stream.ofNullable(fields.jsonOf(name)).forEach(json -> body.add(new Field(name, json)));
+                    fields.anyConflict(name, json -> !losers.add(new Field(name, json)));
+                }
+                Merged record = Objects.requireNonNull(state.visible(KEY), "seed " + seed);
+                assertEquals(record.body(), body, "seed " + seed);
+                assertEquals(
+                        record.conflicts().stream().map(Merged.Conflict::field).toList(), losers, "seed " + seed);
+            }
+        }
+        assertTrue(foundInPlace > 15_000, foundInPlace + " were found in place");
+    }
+
     private static List<RecordState> anyWrites(Random random) {
         List<RecordState> states = new ArrayList<>();
         for (int clock = 0; clock < CLOCKS; clock++) {
             for (int tick = 1, stamp = 0; tick <= TICKS; tick++) {
                 stamp += random.nextInt(1, 4);
                 Merge merge = random.nextInt(10) == 0 ? Merge.LATEST : Merge.KEEP;
+                String value = Integer.toString(clock * TICKS + tick);
                 states.add(RecordState.of(new Write(
                         new Tag(clock, tick),
                         stamp,
@@ -60,7 +91,7 @@ class MergeLawsTest {
                         merge,
                         KEY,
                         someNames(random).stream()
-                                .map(name -> Field.of(name, "1"))
+                                .map(name -> Field.of(name, value))
                                 .toList(),
                         random.nextBoolean() ? List.of(anyReplaced(random)) : List.of(),
                         merge == Merge.KEEP && random.nextInt(4) > 0,

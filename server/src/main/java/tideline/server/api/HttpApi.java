@@ -107,6 +107,7 @@ public final class HttpApi implements Handler {
             FeedEpochs feedEpochs,
             Subscribers subscribers,
             PutsWhileRestoring ownPuts,
+            RepeatedWrites repeats,
             Supplier<Tokens> tokens,
             UserDirectory users,
             RuleDirectory rules,
@@ -122,7 +123,7 @@ public final class HttpApi implements Handler {
         var scheduler = new ReadScheduler(store::view, store::lastingView, store::isTakingBacklog, spools);
         this.reads = new RecordReads(replica, scheduler, ownPuts);
         var queries = new QueryCalls(replica, reads, engine, scheduler, subscribers);
-        this.repeats = new RepeatedWrites(replica);
+        this.repeats = repeats;
         var rights = new WriteRights(replica, role);
         var writes = new RecordWrites(
                 replica,

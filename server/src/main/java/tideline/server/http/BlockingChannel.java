@@ -13,6 +13,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
@@ -150,6 +151,11 @@ final class BlockingChannel extends ChannelInboundHandlerAdapter {
     /** Whether the next {@link #send} will return without waiting. */
     boolean isWritable() {
         return sentBefore.isDone();
+    }
+
+    /** It goes out with the next message that is sent, and that one's failure tells of its own. */
+    void sendWithNext(HttpResponse head) {
+        channel.write(head);
     }
 
     void send(Object message) throws IOException {

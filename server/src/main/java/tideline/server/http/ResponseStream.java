@@ -65,7 +65,7 @@ final class ResponseStream extends OutputStream {
             } else if (!response.headers().contains(HttpHeaderNames.CONTENT_LENGTH)) {
                 response.headers().set("Transfer-Encoding", HttpHeaderValues.CHUNKED);
             }
-            wire.send(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status(), datedHeaders()));
+            wire.sendWithNext(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status(), datedHeaders()));
         }
         ByteBuf chunk = pending;
         pending = Unpooled.buffer();

@@ -162,6 +162,8 @@ final class MessageSpecimens {
             new StateMessage.ShareMoved(ClockMap.of(List.of(new Tag(2, 301)))),
             new StateMessage.DepotsSought(List.of("depot-2")),
             new StateMessage.DepotFound("depot-2"),
+            new StateMessage.TargetsHeld(true),
+            new StateMessage.TargetsWanted(true),
             new ParcelMessage.Stranded(true),
             new CreditMessage.ClientWaits(),
             new SpeedMessage.PaddingWanted(3),

@@ -34,9 +34,9 @@ final class FaultsUnderLoad {
         fleet.tell(() -> "healing");
         fleet.endFaults();
         fleet.runUntil(() -> !nemesis.isReverting());
-        // Where no disk has lost anything, no replica may need an operator.
+        // Where no disk has lost anything, only a cloned depot may need an operator.
         var operator = new Operator(fleet);
-        BooleanSupplier help = nemesis.mayDestroyData() ? operator::stepInIfNeeded : () -> false;
+        BooleanSupplier help = nemesis.mayDestroyData() ? operator::stepInIfNeeded : operator::startAgainBesideACopy;
         if (nemesis.mayDestroyData()) {
             operator.replaceStrandedTrains();
         }

@@ -46,6 +46,11 @@ record LossAudit(Fleet fleet, Ledger ledger) {
                 writes, ledger.withCopies(fleet.storedAnywhere().plus(stranded)).plus(ledger.destroyed()), problem);
     }
 
+    /** A depot that has just reissued some of the train's writes may not have admitted the copies yet. */
+    void requireStrandedByAFault(Machine train) {
+        requireAccountedFor(train.held().minus(ledger.withCopies(recoverable())), train + " is stranded by no fault");
+    }
+
     private List<KeptWrites> keptAnywhere() {
         return fleet.machines().stream()
                 .flatMap(machine -> KeptWrites.on(machine, ledger).stream())

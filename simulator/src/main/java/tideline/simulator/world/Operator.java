@@ -38,6 +38,7 @@ public final class Operator {
 
     private final Set<String> trusted = new HashSet<>();
     private boolean hasReplacedTrain;
+    private boolean hasStartedAgain;
 
     /** From the moment of healing. */
     public Operator(Fleet fleet) {
@@ -92,9 +93,7 @@ public final class Operator {
 
     private void replace(Machine train) {
         fleet.tell(() -> train + " is stranded, and gets an empty folder");
-        fleet.losses()
-                .requireAccountedFor(
-                        train.held().minus(fleet.losses().recoverable()), train + " is stranded by no fault");
+        fleet.losses().requireStrandedByAFault(train);
         WriteSet unsettled =
                 fleet.ledger().needingParcels(KeptWrites.writesOf(KeptWrites.parcelsOn(train, fleet.ledger())));
         train.restore(DiskImage.blank());
@@ -109,7 +108,7 @@ public final class Operator {
 
     /** Returns whether it ran the command. */
     public boolean stepInIfNeeded() {
-        if (fleet.nowMillis() < nextLookMillis || !fleet.machines().stream().allMatch(Machine::isUp)) {
+        if (!mayLook()) {
             return false;
         }
         retireThieves();
@@ -134,6 +133,30 @@ public final class Operator {
         stuck.forEach(machine -> acceptLoss(machine, lost));
         nextLookMillis = fleet.nowMillis() + (stuck.isEmpty() ? 1_000 : PATIENCE_MILLIS);
         return !stuck.isEmpty();
+    }
+
+    /**
+     * For a run in which no disk has lost anything. Two copies of a depot each find the other's writes, and so can leave no sound
+     * replica. The failure model promises nothing for them. This command excuses no write, and does not count as stepping in.
+     */
+    public boolean startAgainBesideACopy() {
+        if (hasStartedAgain
+                || !mayLook()
+                || !hasClonedDepot()
+                || !(depotToStartAgainFrom().orElse(null) instanceof Machine depot)) {
+            return false;
+        }
+        hasStartedAgain = true;
+        depot.acceptLoss(true, Set.of(), WriteSet.EMPTY);
+        return true;
+    }
+
+    private boolean mayLook() {
+        return fleet.nowMillis() >= nextLookMillis && fleet.machines().stream().allMatch(Machine::isUp);
+    }
+
+    private boolean hasClonedDepot() {
+        return fleet.machinesThatAre(Role.DEPOT).stream().anyMatch(depot -> fleet.isCloned(depot.toString()));
     }
 
     /** The step that the status of a depot asks for after a command on a train. It begins nothing new. */

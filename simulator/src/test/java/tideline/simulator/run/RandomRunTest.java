@@ -66,7 +66,7 @@ class RandomRunTest {
 
     @EnabledIf("isCi")
     @ParameterizedTest
-    @CsvSource({"PROTOCOL, 50", "REVOCATIONS, 20", "DAMAGE, 30"})
+    @CsvSource({"PROTOCOL, 50", "REVOCATIONS, 20", "DAMAGE, 30", "SCOPES, 20"})
     void everyPromiseHoldsOnFreshSeeds(Simulation simulation, int count) {
         long first = ThreadLocalRandom.current().nextLong(1_000_000, 1_000_000_000_000L);
         System.out.printf("Fresh seeds: %s --seed %d --seeds %d%n", simulation.command(), first, count);

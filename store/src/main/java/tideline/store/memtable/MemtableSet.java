@@ -23,6 +23,7 @@ import tideline.record.update.UpdatedFields;
 import tideline.store.memtable.StoreState.Layer;
 import tideline.store.rocks.DiskView;
 import tideline.store.rocks.RangeCompaction;
+import tideline.store.rocks.ReadOverhead;
 import tideline.store.rocks.RocksDatabase;
 import tideline.store.rocks.RowWriter;
 import tideline.store.rocks.RunFile;
@@ -178,6 +179,13 @@ public final class MemtableSet implements AutoCloseable {
 
     public void finishCompaction() {
         whileIngesting(database::finishCompaction);
+    }
+
+    /** See {@link RocksDatabase#compactIfPaidBy}. A backlog needs the cores, and would soon undo the gain. */
+    public void compactIfPaidBy(ReadOverhead readers) {
+        if (!schedule.isTakingBacklog()) {
+            whileIngesting(() -> database.compactIfPaidBy(readers));
+        }
     }
 
     public void flush() {

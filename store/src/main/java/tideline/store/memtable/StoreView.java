@@ -22,6 +22,7 @@ import tideline.store.api.RecordCursor;
 import tideline.store.memtable.HotRecordCache.Known;
 import tideline.store.rocks.DiskCursor;
 import tideline.store.rocks.DiskView;
+import tideline.store.rocks.ReadOverhead;
 import tideline.store.row.KeyRange;
 import tideline.store.row.MergedCursor;
 import tideline.store.row.OperandList;
@@ -36,12 +37,19 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
     private final DiskView disk;
     private final HotRecordCache hot;
     private final Collection<DiskCursor> cursors = new ConcurrentLinkedQueue<>();
+    private ReadOverhead overhead = ReadOverhead.IGNORED;
     private boolean closed;
 
     public StoreView(StoreState contents, HotRecordCache hot) {
         this.contents = contents;
         this.disk = contents.disk().rows();
         this.hot = hot;
+    }
+
+    /** Before the first read. */
+    public StoreView chargedTo(ReadOverhead account) {
+        overhead = account;
+        return this;
     }
 
     @Override
@@ -61,6 +69,7 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
         Known start = hot.startFor(key, contents);
         OperandList operands = new OperandList();
         if (start == null) {
+            overhead.noteLookUp();
             disk.row(rowKey).sources(rowKey, disk).forEach(operands::add);
         } else {
             operands.add(EntrySource.of(ByteBuffer.wrap(start.state().bytes())));
@@ -86,7 +95,7 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
     public void close() {
         if (!closed) {
             closed = true;
-            cursors.forEach(DiskCursor::close);
+            cursors.forEach(this::close);
             disk.release();
         }
     }
@@ -153,6 +162,11 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
         List<RowCursor> inputs = new ArrayList<>(List.of(onDisk));
         inputs.addAll(range.cursorsIn(runs));
         return runs.isEmpty() ? onDisk : new MergedCursor(inputs);
+    }
+
+    private void close(DiskCursor cursor) {
+        overhead.noteScan(cursor.steps());
+        cursor.close();
     }
 
     private void requireOpen() {
@@ -235,7 +249,7 @@ public final class StoreView implements RowSource, LiveValueCache.Records {
         private void release() {
             if (open != null) {
                 cursors.remove(open.onDisk());
-                open.onDisk().close();
+                StoreView.this.close(open.onDisk());
                 open = null;
             }
         }

@@ -1,7 +1,9 @@
 package tideline.store.rocks;
 
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import org.rocksdb.LevelMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.RocksDB;
@@ -55,7 +57,28 @@ final class CompactionTuner {
 
     void use(Threshold usual) {
         pause.review();
-        Threshold wanted = usual.withRoomIn(freeBytes.getAsLong());
+        set(usual.withRoomIn(freeBytes.getAsLong()));
+    }
+
+    /** Starts a round now, if readers have paid for one and there is ample room. The next {@link #use} ends the hurry. */
+    void hurryIfPaidBy(ReadOverhead readers) {
+        List<LevelMetaData> levels = db.getColumnFamilyMetaData().levels();
+        LevelMetaData top = levels.getFirst();
+        long olderBytes = levels.stream()
+                .skip(1)
+                .mapToLong(LevelMetaData::size)
+                .filter(bytes -> bytes > 0)
+                .findFirst()
+                .orElse(0);
+        int waitingFiles = (int)
+                top.files().stream().filter(file -> !file.beingCompacted()).count();
+        if (readers.review(waitingFiles, top.size(), olderBytes)
+                && freeBytes.getAsLong() > CRAMPED_BYTES + 2 * (top.size() + olderBytes)) {
+            set(new Threshold(1, threshold.bytes()));
+        }
+    }
+
+    private void set(Threshold wanted) {
         if (!wanted.equals(threshold)) {
             try {
                 db.setOptions(MutableColumnFamilyOptions.builder()

@@ -22,7 +22,7 @@ public final class DiskCursor extends RowCursor implements AutoCloseable {
     private final KeyRange range;
 
     private byte[] row = new byte[4 * RowKeys.MAX_BYTES];
-    private boolean started;
+    private long steps;
     private boolean ended;
     private boolean hasOverflows;
 
@@ -43,7 +43,7 @@ public final class DiskCursor extends RowCursor implements AutoCloseable {
         if (detour != null) {
             return nextOf(detour);
         }
-        boolean isOnARow = started && !ended;
+        boolean isOnARow = steps > 0 && !ended;
         MergeOperator.JOINING_ONLY.run(this::step);
         ended = !iterator.isValid();
         if (!ended) {
@@ -58,6 +58,10 @@ public final class DiskCursor extends RowCursor implements AutoCloseable {
             detour = diskView.detour(damage, new KeyRange(from, range.until()));
             return nextOf(detour);
         }
+    }
+
+    public long steps() {
+        return steps;
     }
 
     /** Whether some of the row's entries lie in overflows, even if they were few enough to be shown in an array. */
@@ -92,9 +96,8 @@ public final class DiskCursor extends RowCursor implements AutoCloseable {
     }
 
     private void step() {
-        if (!started) {
+        if (steps++ == 0) {
             iterator.seek(range.from());
-            started = true;
         } else if (!ended) {
             iterator.next();
         }

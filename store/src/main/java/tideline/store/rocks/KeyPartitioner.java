@@ -25,6 +25,9 @@ final class KeyPartitioner {
 
     private static final BigInteger HIGHEST = LOWEST.shiftLeft(1).subtract(BigInteger.ONE);
 
+    /** Ids that differ only after so many zero bytes in a row share a part. */
+    private static final int ZEROS_PAST_A_KEY = 3;
+
     private final RocksDB db;
     private final long partBytes;
     private final BigInteger start;
@@ -42,7 +45,7 @@ final class KeyPartitioner {
     /** In ascending order. */
     static List<byte[]> every(long partBytes, RocksDB db) {
         KeyPartitioner finder = new KeyPartitioner(db, partBytes, LOWEST, Integer.MAX_VALUE);
-        finder.walk(LOWEST, HIGHEST);
+        finder.walk();
         // A cut among the overflows stands for one before the record that they belong to.
         return finder.cuts.stream()
                 .map(cut -> cut[0] == 0 ? OverflowRef.recordKeyOf(cut) : cut)
@@ -54,7 +57,7 @@ final class KeyPartitioner {
     static List<byte[]> from(byte[] key, long partBytes, int count, RocksDB db) {
         BigInteger start = LOWEST.add(new BigInteger(1, Arrays.copyOf(key, KEY_BYTES)));
         KeyPartitioner finder = new KeyPartitioner(db, partBytes, start, count);
-        finder.walk(LOWEST, HIGHEST);
+        finder.walk();
         return finder.cuts;
     }
 
@@ -65,22 +68,45 @@ final class KeyPartitioner {
         }
     }
 
-    private void walk(BigInteger from, BigInteger until) {
+    private void walk() {
+        walk(LOWEST, HIGHEST, bytesBetween(LOWEST, HIGHEST));
+    }
+
+    private void walk(BigInteger from, BigInteger until, long bytes) {
         if (until.compareTo(start) <= 0 || cuts.size() == mostCuts) {
             return;
         }
-        long bytes = bytesIn(new KeyRange(keyOf(from.max(start)), keyOf(until)), db);
+        byte[] limit = keyOf(until);
         BigInteger middle = from.add(until).shiftRight(1);
-        if (bytes > partBytes / 2 && middle.compareTo(from) > 0) {
-            walk(from, middle);
-            walk(middle, until);
+        if (bytes > partBytes / 2 && middle.compareTo(from) > 0 && !isPastTheEndOfAKey(limit)) {
+            // The halves share the whole. RocksDB would count a file that has only range deletions in both, and in all
+            // of theirs.
+            long below = Math.min(bytes, bytesBetween(from, middle));
+            walk(from, middle, below);
+            walk(middle, until, bytes - below);
             return;
         }
         bytesSinceCut += bytes;
         if (bytesSinceCut >= partBytes) {
-            cuts.add(keyOf(until));
+            cuts.add(limit);
             bytesSinceCut = 0;
         }
+    }
+
+    private long bytesBetween(BigInteger from, BigInteger until) {
+        return until.compareTo(start) <= 0 ? 0 : bytesIn(new KeyRange(keyOf(from.max(start)), keyOf(until)), db);
+    }
+
+    /**
+     * RocksDB counts a whole block at one key, so no halving divides a block that is larger than half a part. The halves then close
+     * in on that key and the zeros after it, and would go on for each of thousands of bits.
+     */
+    private static boolean isPastTheEndOfAKey(byte[] limit) {
+        int zeros = 0;
+        for (int at = 0; at < limit.length && zeros < ZEROS_PAST_A_KEY; at++) {
+            zeros = limit[at] == 0 ? zeros + 1 : 0;
+        }
+        return zeros == ZEROS_PAST_A_KEY;
     }
 
     private static byte[] keyOf(BigInteger number) {

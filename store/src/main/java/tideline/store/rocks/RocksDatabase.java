@@ -172,6 +172,13 @@ public final class RocksDatabase implements AutoCloseable {
         }
     }
 
+    /** Merges the newest files early, if readers have lost enough time to them. Not beside {@link #prepareForFlush}. */
+    public void compactIfPaidBy(ReadOverhead readers) {
+        if (writable instanceof Writable(var _, CompactionTuner tuner)) {
+            tuner.hurryIfPaidBy(readers);
+        }
+    }
+
     /** Says that the last ingest was a snapshot, whose files no flush is to wait for. For one thread at a time. */
     public void noteInstall() {
         requireWritable().compactionTuner().noteInstall();

@@ -12,6 +12,7 @@ import tideline.store.memtable.MemtableSet;
 import tideline.store.rocks.DiskView;
 import tideline.store.rocks.OverflowRef;
 import tideline.store.rocks.RangeCompaction;
+import tideline.store.rocks.ReadOverhead;
 import tideline.store.row.KeyRange;
 import tideline.store.row.KeyRanges;
 import tideline.store.row.RowKeys;
@@ -20,7 +21,8 @@ import tideline.store.work.StoreHost;
 
 /**
  * Gives back the space of what the store has deleted. RocksDB would get round to that only once enough else had been
- * written, which on a quiet replica is never. It also merges the small files that RocksDB leaves alone. Thread-safe.
+ * written, which on a quiet replica is never. It also merges the small files that RocksDB leaves alone, and those that
+ * slow readers down. Thread-safe.
  */
 public final class DeletionCompactor implements AutoCloseable {
     /** More wait only behind a reader that never ends, or on a full disk, and are left to RocksDB. */
@@ -57,6 +59,7 @@ public final class DeletionCompactor implements AutoCloseable {
     private final MemtableSet memtables;
     private final Lock running;
     private final BackgroundTask task;
+    private final ReadOverhead readOverhead;
     private final Queue<RangeCompaction> planned = new ConcurrentLinkedQueue<>();
     private final AtomicLong deletedOverflowBytes = new AtomicLong();
     private final AtomicBoolean hasJustCompacted = new AtomicBoolean();
@@ -66,6 +69,11 @@ public final class DeletionCompactor implements AutoCloseable {
         this.memtables = memtables;
         this.running = host.newLock();
         this.task = new BackgroundTask(host, "store-compact", this::tend);
+        this.readOverhead = new ReadOverhead(task::request);
+    }
+
+    public ReadOverhead readOverhead() {
+        return readOverhead;
     }
 
     void noteSwept(Stretch stretch, byte @Nullable [] until) {
@@ -114,6 +122,7 @@ public final class DeletionCompactor implements AutoCloseable {
     }
 
     private void tend() {
+        memtables.compactIfPaidBy(readOverhead);
         if (planned.isEmpty()) {
             memtables.rangeInSmallFiles().ifPresent(this::plan);
         }

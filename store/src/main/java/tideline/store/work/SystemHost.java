@@ -21,7 +21,7 @@ import tideline.base.disk.FileTrees;
 /** The machine that the store really runs on. */
 public class SystemHost implements StoreHost {
     private static final Logger LOG = LoggerFactory.getLogger(SystemHost.class);
-    private static final MachineLoad LOAD = new MachineLoad();
+    private static final MachineLoad LOAD = MachineLoad.ofSystem();
 
     @Override
     public WorkerPool workers(String name, int count) {
@@ -55,7 +55,7 @@ public class SystemHost implements StoreHost {
 
     @Override
     public boolean isBusy() {
-        return LOAD.isBusy();
+        return LOAD.isBusy(nanoTime());
     }
 
     @Override

@@ -33,11 +33,15 @@ final class StrandedCover {
     }
 
     /**
-     * For each of the train's verdicts.
+     * For each of the train's verdicts. Once found, it is stranded until its gap has closed, whatever else the depot is busy with.
      *
+     * @param hasGap whether the train's log cannot bring all that it has seen
      * @param isLastHope whether this depot would take a snapshot now, if the train could make one
      */
-    void review(boolean isLastHope) {
+    void review(boolean hasGap, boolean isLastHope) {
+        if (hasGap && isFound) {
+            return;
+        }
         if (!isLastHope) {
             lastHopeSinceMillis = null;
         } else if (lastHopeSinceMillis == null) {

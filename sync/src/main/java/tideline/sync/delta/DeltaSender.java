@@ -432,7 +432,8 @@ public final class DeltaSender extends StreamSender<DeltaSender.Sent> implements
         phase = Phase.READING;
         CausalContext held = peerWrites.lend();
         SliceSource.Stretches log = (from, bytes) -> stretchBetween(from, end, held, bytes);
-        source.read(new SliceSource.Wanted(position, end, held, mostMessageBytes(), backlog, log), outcome -> {
+        var wanted = new SliceSource.Wanted(position, end, held, mostMessageBytes(), window.flow(), backlog, log);
+        source.read(wanted, outcome -> {
             if (endReading()) {
                 peerWrites.takeBack();
                 madeAhead = outcome;

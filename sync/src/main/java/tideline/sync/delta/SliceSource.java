@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import tideline.clock.CausalContext;
 import tideline.log.LogRead;
 import tideline.record.block.Block;
+import tideline.sync.stream.SendWindow.Flow;
 
 /** Makes the messages of one stream whose peer holds only a scope. A <i>slice</i> covers only settled writes. On the loop. */
 public interface SliceSource {
@@ -19,7 +20,8 @@ public interface SliceSource {
      * @param held what the peer has, to which the slices are added. It is lent until the outcome is given
      * @param mostBytes roughly, for the slices together
      */
-    record Wanted(long from, long end, CausalContext held, int mostBytes, boolean isBacklog, Stretches log) {}
+    record Wanted(
+            long from, long end, CausalContext held, int mostBytes, Flow flow, boolean isBacklog, Stretches log) {}
 
     sealed interface Outcome {}
 

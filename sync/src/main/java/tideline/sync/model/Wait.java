@@ -215,7 +215,7 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
         return new Wait(
                 Reason.ROLL_CALL,
                 contact,
-                "an earlier disk of this name may have given writes to %s, which has yet to say what it holds and deliver that. If it is linked, its own status says why. %s"
+                "an earlier disk of this name may have given writes to %s, which has yet to say what it holds and deliver that. If it is linked, its own status says why, unless parked writes stay here. Those follow writes that were lost, so run 'tideline accept-loss' here. %s"
                         .formatted(contact, waysOut(contact)));
     }
 

@@ -37,10 +37,12 @@ final class ParcelPacker {
 
     /**
      * @param base the needs of the last parcel
-     * @param next where the next packing should begin to read
+     * @param next where it stopped reading
+     * @param resumeAt where the next packing should begin. The parcels after the last that was packed may have been saved since
+     *     the wanted writes were chosen, and must not be overtaken.
      * @param isLast whether it read to the end of the outbox
      */
-    record Packed(List<byte[]> parcels, TickSet writes, ClockMap base, long next, boolean isLast) {}
+    record Packed(List<byte[]> parcels, TickSet writes, ClockMap base, long next, long resumeAt, boolean isLast) {}
 
     /** Blocks that will go as one parcel. */
     private static final class Run {
@@ -54,6 +56,9 @@ final class ParcelPacker {
         /** Of the blocks alone. A parcel's needs can reach beyond its own writes, and so hide a hole after them. */
         final Map<Long, Long> lastTicks = new HashMap<>();
 
+        /** Of the clocks that the blocks open. Parked parcels are in any order, and a peer refuses a block with a parent last. */
+        final Map<Long, Long> parentTicks = new HashMap<>();
+
         Run(ClockMap needs, boolean isOwn) {
             this.isOwn = isOwn;
             this.needs = needs;
@@ -63,6 +68,8 @@ final class ParcelPacker {
         boolean isContinuedBy(TickRanges next, ClockMap nextNeeds) {
             return nextNeeds.notPlainlyIn(held).isEmpty()
                     && IntStream.range(0, next.size())
+                            .allMatch(i -> next.firstTick(i) > parentTicks.getOrDefault(next.clock(i), 0L))
+                    && IntStream.range(0, next.size())
                             .allMatch(i -> lastTicks.getOrDefault(next.clock(i), held.headTick(next.clock(i)))
                                     == next.firstTick(i) - 1);
         }
@@ -70,6 +77,9 @@ final class ParcelPacker {
         void add(Block block) {
             blocks.add(block);
             held = held.advance(block.ranges());
+            block.ranges().openings().stream()
+                    .flatMap(clock -> clock.parents().stream())
+                    .forEach(parent -> parentTicks.merge(parent.clock(), parent.tick(), Math::max));
             block.ranges().lastTags().forEach(last -> lastTicks.put(last.clock(), last.tick()));
         }
     }
@@ -83,6 +93,10 @@ final class ParcelPacker {
     private ClockMap base;
     private long bytesLeft;
     private long heads;
+    private long readingAt;
+
+    /** The front of the outbox until something is packed. */
+    private long lastPackedAt;
 
     /** @param sign is given each parcel as it will go */
     ParcelPacker(TickSet wanted, ClockMap base, long mostBytes, Predicate<Block> isOwn, UnaryOperator<Parcel> sign) {
@@ -98,6 +112,7 @@ final class ParcelPacker {
         for (int reads = 0; reads < MOST_SCANNED_READS && next < outbox.end(); reads++) {
             Outbox.Read read = outbox.read(next, readBytes);
             for (Outbox.Entry entry : read.entries()) {
+                readingAt = entry.position();
                 if (!add(entry.parcel(), isSuperseded)) {
                     return finish(entry.position(), false);
                 }
@@ -180,6 +195,7 @@ final class ParcelPacker {
 
     private void count(Block block) {
         packed.add(block.ranges());
+        lastPackedAt = readingAt;
         bytesLeft -= block.bytes().length;
     }
 
@@ -201,6 +217,6 @@ final class ParcelPacker {
 
     private Packed finish(long next, boolean isLast) {
         endRun();
-        return new Packed(encoded, packed, base, next, isLast);
+        return new Packed(encoded, packed, base, next, isLast || !packed.isEmpty() ? lastPackedAt : next, isLast);
     }
 }

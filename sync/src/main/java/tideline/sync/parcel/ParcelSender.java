@@ -82,8 +82,13 @@ final class ParcelSender {
 
     private ClockMap base = ClockMap.EMPTY;
 
-    /** Where to go on reading the outbox. It starts again from the front if it reaches the end with writes still wanted. */
+    /** How far it has read the outbox. It starts again from the front if it reaches the end with writes still wanted. */
     private long position;
+
+    /** A write that overtook an earlier one of its clock would stay parked at the peer, if this disk were then lost. */
+    private long resumeAt;
+
+    private boolean hasSoughtOnlyParked;
 
     /** The writes of the last parcels. */
     private TickSet lastSent = new TickSet();
@@ -248,7 +253,9 @@ final class ParcelSender {
         phase = new Packing();
         CausalContext logged = env.logged().copy();
         long first = Math.max(env.outbox().firstPositionOf(wanted), sendsAll() ? 0 : parked.firstPosition());
-        long from = position >= env.outbox().end() ? first : Math.max(position, first);
+        boolean startsAgain = position >= env.outbox().end() || (hasSoughtOnlyParked && sendsAll());
+        hasSoughtOnlyParked = !sendsAll();
+        long from = startsAgain ? first : Math.max(Math.min(position, resumeAt), first);
         boolean isSigned = peer.isNeighbour();
         var packer = new ParcelPacker(
                 wanted,
@@ -270,6 +277,7 @@ final class ParcelSender {
         }
         phase = new Ready();
         position = packed.next();
+        resumeAt = packed.resumeAt();
         if (!packed.parcels().isEmpty() && !session.outbound().withholdsFork()) {
             // A parked parcel of an earlier run may follow writes of which the peer holds only the tags.
             ClockMap own = confirmations.ownPartOf(packed.writes().lastTags());

@@ -162,6 +162,12 @@ public final class OwnEntry {
         publish(false);
     }
 
+    /** The operator has spoken for this call, even if an earlier boot opened it, so a live copy must not at once cause another. */
+    public void giveUp() {
+        hasCalled |= isCalling();
+        endRestoring();
+    }
+
     /** A peer with this certificate has shown that the name has made writes which this disk lacks. */
     public void proveOld(String accuser) {
         boolean restsOnAccusers = isRestored() || !accusers.isEmpty();
@@ -172,6 +178,28 @@ public final class OwnEntry {
             accusers.add(accuser);
         }
         publish(false);
+    }
+
+    /**
+     * For a listing that a depot does not take from a train. A later disk of this name that the depots have all forgotten would
+     * hide this one from the train, whose roll calls would then wait for the dead disk for ever. A disk that is joining must not
+     * outbid it, since only a rival of its own generation or later could still make it call.
+     */
+    public void noteLaterDisks(Listing news, String accuser) {
+        if (isJoining() || !news.name().equals(env.name())) {
+            return;
+        }
+        for (Member other : news.disks()) {
+            if (isUnbeaten(other) && other.generation() <= TrainsNews.HIGHEST_COUNT) {
+                boolean isSuccessor = other.generation() > generation
+                        && !roster.listingOf(env.name()).isRetired(other);
+                outbid(other);
+                if (isSuccessor && isRestored() && !hasCalled) {
+                    proveOld(accuser);
+                }
+                publish(false);
+            }
+        }
     }
 
     /** Begins a roll call if the machine has gone back to a saved state, whose disk may be old. */
@@ -296,13 +324,21 @@ public final class OwnEntry {
         hasCalled = true;
     }
 
+    private boolean isUnbeaten(Member other) {
+        return other.disk() != disk && other.generation() >= generation;
+    }
+
+    private void outbid(Member other) {
+        generation = Math.min(Member.MOST, other.generation() + (outbidDisks.add(other.disk()) ? 1 : 0));
+    }
+
     /** @param isChanged whether something has changed here that a clone's edition need not show */
     private void publish(boolean isChanged) {
         Listing listing = roster.listingOf(env.name());
 
         for (Member other : listing.disks()) {
-            if (other.disk() != disk && other.generation() >= generation) {
-                generation = Math.min(Member.MOST, other.generation() + (outbidDisks.add(other.disk()) ? 1 : 0));
+            if (isUnbeaten(other)) {
+                outbid(other);
             }
         }
         if (isRestored()) {

@@ -19,8 +19,8 @@ public final class TrainsNews {
     /** More than a yard has trains. The rest add themselves when they reach a depot. */
     private static final int MOST_NEW_NAMES = 256;
 
-    /** Far beyond any wall clock. An entry with the highest sequence could never be retired. */
-    private static final long HIGHEST_SEQUENCE = Member.MOST / 2;
+    /** Far beyond any wall clock. An entry with the highest sequence or generation could never be retired or outbid. */
+    static final long HIGHEST_COUNT = Member.MOST / 2;
 
     private final Roster roster;
     private final String train;
@@ -38,7 +38,7 @@ public final class TrainsNews {
         Listing known = roster.listingOf(news.name());
         List<Member> disks = news.disks().stream()
                 .filter(disk -> !disk.isDepot()
-                        && (disk.sequence() <= HIGHEST_SEQUENCE || disk.sequence() <= known.sequence() + 1))
+                        && (disk.sequence() <= HIGHEST_COUNT || disk.sequence() <= known.sequence() + 1))
                 .toList();
         boolean isOfAnother = !news.name().equals(train);
         if (disks.isEmpty()

@@ -1,6 +1,7 @@
 package tideline.sync.slice;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,9 +13,9 @@ import tideline.sync.host.Environment;
 import tideline.sync.host.Lane;
 
 /**
- * Runs the jobs of many streams, a few at a time. The streams that are furthest on in the log go first, and among those that
- * are near each other, the last does. So when cores are short, those that have begun finish, while newcomers gather at the
- * start. Those then move on together, and each block is decoded once for all of them.
+ * Runs the jobs of many streams, a few at a time. The streams that are furthest on in the log go first, so when cores are short
+ * they finish one by one. Those that filter the log gather, though: among those that are near each other, the last goes first.
+ * They then move on together, and each block is decoded once for all of them.
  */
 final class SliceWorkers {
     /** In shortest backlogs. It is about a minute of the fleet's writes, and takes one core half a second to decode. */
@@ -31,15 +32,28 @@ final class SliceWorkers {
 
     private static final long IDLE_MILLIS = 5_000;
 
+    /** One start in so many goes to the job that has waited longest, or newcomers could pass it for ever. */
+    private static final int OLDEST_ONE_IN = 16;
+
+    /** Well over the time that a crowd takes to gather. */
+    private static final long LONG_WAIT_MILLIS = 5_000;
+
+    /** @param gathers whether the stream gains by keeping in step with others */
+    record Place(long position, boolean gathers) {}
+
     private static final class Job {
         final long position;
+        final boolean gathers;
+        final long sinceMillis;
         final Consumer<Job> start;
 
         /** Whether its blocks have yet to be decoded, as far as is known. */
         boolean decodes;
 
-        Job(long position, boolean decodes, Consumer<Job> start) {
-            this.position = position;
+        Job(Place place, boolean decodes, long sinceMillis, Consumer<Job> start) {
+            position = place.position();
+            gathers = place.gathers();
+            this.sinceMillis = sinceMillis;
             this.decodes = decodes;
             this.start = start;
         }
@@ -52,6 +66,8 @@ final class SliceWorkers {
     private final List<Job> waiting = new ArrayList<>();
     private final List<Job> running = new ArrayList<>();
     private int messages;
+    private int packers;
+    private long starts;
     private long usedMillis;
     private boolean isCacheInUse;
 
@@ -84,28 +100,38 @@ final class SliceWorkers {
         messages += change;
     }
 
+    /** Whether one more stream could pack, and leave a thread for the quick jobs and for streams that have nearly finished. */
+    boolean hasThreadToSpare() {
+        return packers < threads - 1;
+    }
+
+    void countPackers(int change) {
+        packers += change;
+    }
+
     /** For a job to call. */
     DecodedBlock decoded(Block block) {
         return cache.decoded(block);
     }
 
     /** On the loop, as is {@code then}. */
-    <T> void run(long position, Supplier<T> work, Consumer<T> then) {
-        add(position, false, work, then);
+    <T> void run(Place place, Supplier<T> work, Consumer<T> then) {
+        add(place, false, work, then);
     }
 
     /** Likewise, for work that needs the blocks at that position {@link #decoded}. */
-    <T> void runDecoding(long position, Supplier<T> work, Consumer<T> then) {
-        add(position, true, work, then);
+    <T> void runDecoding(Place place, Supplier<T> work, Consumer<T> then) {
+        add(place, true, work, then);
     }
 
-    private <T> void add(long position, boolean decodes, Supplier<T> work, Consumer<T> then) {
+    private <T> void add(Place place, boolean decodes, Supplier<T> work, Consumer<T> then) {
         waiting.add(new Job(
-                position,
+                place,
                 decodes,
+                env.nowMillis(),
                 job -> env.loop().offload(lane, work, result -> {
                     env.counters().writesRepacked += cache.takeCount();
-                    waiting.forEach(other -> other.decodes &= !decodes || other.position != position);
+                    waiting.forEach(other -> other.decodes &= !decodes || other.position != place.position());
                     // While it still counts as running, so that the stream's next job competes for its place.
                     then.accept(result);
                     running.remove(job);
@@ -119,6 +145,7 @@ final class SliceWorkers {
         while (running.size() < JOBS_A_THREAD * threads && next() instanceof Job job) {
             waiting.remove(job);
             running.add(job);
+            starts++;
             job.start.accept(job);
         }
         if (!isCacheInUse) {
@@ -129,12 +156,19 @@ final class SliceWorkers {
 
     private @Nullable Job next() {
         List<Job> ready = waiting.stream().filter(job -> !wouldWait(job)).toList();
-        long furthest = ready.stream().mapToLong(job -> job.position).max().orElse(0);
+        if (ready.isEmpty()) {
+            return null;
+        }
+        if (starts % OLDEST_ONE_IN == 0 && env.nowMillis() - ready.getFirst().sinceMillis >= LONG_WAIT_MILLIS) {
+            return ready.getFirst();
+        }
+        Comparator<Job> byPosition = Comparator.comparingLong(job -> job.position);
+        Job furthest = Collections.max(ready, byPosition);
+        long nearby = furthest.position - NEARBY_BACKLOGS * env.tuning().liveWrites();
         return ready.stream()
-                .filter(job -> job.position
-                        >= furthest - NEARBY_BACKLOGS * env.tuning().liveWrites())
-                .min(Comparator.comparingLong(job -> job.position))
-                .orElse(null);
+                .filter(job -> furthest.gathers && job.gathers && job.position >= nearby)
+                .min(byPosition)
+                .orElse(furthest);
     }
 
     /** Its thread would stand idle while another decodes the same blocks. */

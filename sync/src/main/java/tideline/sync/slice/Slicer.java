@@ -14,6 +14,7 @@ import tideline.record.block.RowFilter;
 import tideline.record.range.RangeSet;
 import tideline.sync.delta.SliceSource;
 import tideline.sync.host.Environment;
+import tideline.sync.slice.SliceWorkers.Place;
 
 /**
  * Filters the log for one stream. A message is made in {@link Round}s, each of which reads a few blocks and filters them side
@@ -48,9 +49,13 @@ final class Slicer implements SliceSource {
     private final RangeIndex index;
     private final Runnable onClose;
     private final HeaderCoder coder = new HeaderCoder();
+    private final PackingChoice packing;
     private int messageBytes;
     private double shareOfBytes = FIRST_SHARE_OF_BYTES;
     private volatile boolean closed;
+
+    /** Since it was last live. It then needs the log only for its last stretch, and waits for no other stream. */
+    private boolean hasUsedIndex;
 
     Slicer(
             Environment env,
@@ -67,6 +72,7 @@ final class Slicer implements SliceSource {
         this.live = live;
         this.backlogs = backlogs;
         filter = RowFilter.of(scope);
+        packing = new PackingChoice(env.tuning().readBytes());
         messageBytes = Math.ceilDiv(env.tuning().readBytes(), FIRST_ONE_IN);
     }
 
@@ -74,18 +80,29 @@ final class Slicer implements SliceSource {
     public void read(Wanted wanted, Consumer<Outcome> then) {
         long mostBytes = Math.min(wanted.mostBytes(), messageBytes);
         messageBytes = Math.min(2 * messageBytes, env.tuning().readBytes());
+        hasUsedIndex &= wanted.isBacklog();
         Runnable fromLog = () -> new Message(wanted, mostBytes, then).startRound();
         if (!isIndexed(wanted, wanted.from())) {
             fromLog.run();
             return;
         }
+        boolean packs = packing.packs(wanted.flow(), backlogs.hasThreadToSpare(), env.nowMillis());
+        backlogs.countPackers(packs ? 1 : 0);
+        long askedMillis = env.nowMillis();
         backlogs.run(
-                wanted.from(), () -> IndexedMessage.of(index, filter, wanted, mostBytes, settling::isSettled), made -> {
-                    if (made.through() == wanted.from()) {
-                        fromLog.run();
-                    } else {
+                new Place(wanted.from(), false),
+                () -> IndexedMessage.of(index, filter, wanted, mostBytes, packs, settling::isSettled),
+                made -> {
+                    if (packs) {
+                        backlogs.countPackers(-1);
+                        packing.notePacked(made.storedBytes(), askedMillis, env.nowMillis());
+                    }
+                    hasUsedIndex = made.through() > wanted.from();
+                    if (hasUsedIndex) {
                         noteIndexed(made.slices(), wanted.from());
                         then.accept(new Sliced(wanted, made.slices(), made.through(), made.through(), false));
+                    } else {
+                        fromLog.run();
                     }
                 });
     }
@@ -111,6 +128,10 @@ final class Slicer implements SliceSource {
     /** Only the log says that a position is gone. Live streams share their decoding, and so need no index. */
     private boolean isIndexed(Wanted wanted, long position) {
         return wanted.isBacklog() && position >= env.log().extent().start() && index.holding(position) != null;
+    }
+
+    private Place placeAt(long position) {
+        return new Place(position, !hasUsedIndex);
     }
 
     private void noteIndexed(List<Block> slices, long from) {
@@ -166,7 +187,7 @@ final class Slicer implements SliceSource {
             int bytes = (int) Math.ceil(Math.min(bytesForAllThreads, (mostBytes - packedBytes) / shareOfBytes));
             Supplier<LogRead> read = wanted.log().from(from, bytes);
             workers.run(
-                    from,
+                    placeAt(from),
                     () -> Round.of(read.get(), from, wanted.held(), settling::isSettled, env.log()),
                     this::onRead);
         }
@@ -178,7 +199,7 @@ final class Slicer implements SliceSource {
             long position = through;
             for (int i = 0; i < jobs.size(); i++) {
                 int job = i;
-                workers.runDecoding(position, () -> filter(jobs.get(job), workers), filtered -> {
+                workers.runDecoding(placeAt(position), () -> filter(jobs.get(job), workers), filtered -> {
                     done.set(job, filtered);
                     if (--left[0] == 0) {
                         onFiltered(round, done.stream().flatMap(List::stream).toList());
@@ -234,7 +255,7 @@ final class Slicer implements SliceSource {
         private void pack(boolean isHeldUp) {
             noteShare(packedBytes / logBytes);
             workers.run(
-                    wanted.from(),
+                    placeAt(wanted.from()),
                     () -> Piece.pack(pieces),
                     slices -> then.accept(new Sliced(wanted, slices, through, reach, isHeldUp)));
         }

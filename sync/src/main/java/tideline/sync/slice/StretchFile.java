@@ -17,12 +17,12 @@ import tideline.record.block.RowFilter;
  * checks what it gets: the head against the checksum that is kept here, and each body against the head.
  *
  * <p>The file has the head's length and checksum, the head, and the bodies. The head has the version, the stretch's positions
- * and fingerprint, the outline, and each part with the length and checksum of its body.
+ * and fingerprint, the outline, whether the split is plain, and each part with the length and checksum of its body.
  *
  * @param fingerprint of the log's blocks from which it was made
  */
 record StretchFile(long from, long to, long fingerprint, int headBytes, int headChecksum, long sizeBytes) {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int PREFIX_BYTES = 2 * Integer.BYTES;
 
     private record Listed(KeySplit.Part part, int offset, int length, int checksum) {
@@ -52,8 +52,7 @@ record StretchFile(long from, long to, long fingerprint, int headBytes, int head
         for (Block block : blocks) {
             fingerprint = fingerprint(fingerprint, block);
         }
-        var bodies = new ByteWriter(
-                split.bodies().stream().mapToInt(body -> body.length).sum());
+        var bodies = new ByteWriter(split.storedBytes());
         List<Listed> listed = new ArrayList<>();
         for (int i = 0; i < split.parts().size(); i++) {
             byte[] body = split.bodies().get(i);
@@ -67,6 +66,7 @@ record StretchFile(long from, long to, long fingerprint, int headBytes, int head
                 .fixedLong(to)
                 .fixedLong(fingerprint)
                 .sized(split.outline().bytes())
+                .bool(split.isPlain())
                 .list(listed, Listed::writeTo)
                 .toBytes();
         byte[] all = new ByteWriter(PREFIX_BYTES + head.length + bodies.size())
@@ -120,6 +120,7 @@ record StretchFile(long from, long to, long fingerprint, int headBytes, int head
             var in = new ByteReader(readChecked(file, PREFIX_BYTES, headBytes, headChecksum));
             in.skip(1 + 3 * Long.BYTES);
             Block outline = Block.parse(in.sized());
+            boolean isPlain = in.bool();
             List<Listed> touched = in.list(Listed::readFrom).stream()
                     .filter(each -> filter.touches(each.part()))
                     .toList();
@@ -133,7 +134,8 @@ record StretchFile(long from, long to, long fingerprint, int headBytes, int head
                     parts,
                     touched.stream()
                             .map(each -> readChecked(file, start + each.offset(), each.length(), each.checksum()))
-                            .toList());
+                            .toList(),
+                    isPlain);
         }
     }
 

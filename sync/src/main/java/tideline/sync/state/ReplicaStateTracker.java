@@ -51,6 +51,9 @@ public final class ReplicaStateTracker {
     /** The worst first. */
     private volatile List<Pending> pending = List.of(Pending.restoring(Wait::forSaving));
 
+    /** The entry of {@link #pending} for a peer that holds targets back, if there is such a peer. */
+    private @Nullable Pending heldTargets;
+
     private volatile long restoreId;
 
     /** The one that {@link #pending} takes account of. */
@@ -111,6 +114,11 @@ public final class ReplicaStateTracker {
 
     public boolean isCurrentButForAFork() {
         return due().allMatch(each -> each.equals(FORK) || each.equals(SCOPE));
+    }
+
+    /** Whether it is time to ask for the targets that peers hold back. Restoring and a fork's repair may be waiting for those. */
+    public boolean hasMetKnownTargets() {
+        return due().allMatch(each -> each.equals(heldTargets) || each.equals(FORK) || each.state() == RESTORING);
     }
 
     /** It is never current again in this run. */
@@ -219,7 +227,7 @@ public final class ReplicaStateTracker {
     private void update(Surroundings around, boolean isSavedAsRestoring) {
         boolean wasRestoring = isRestoring();
         memory.own().reviewVmGeneration();
-        memory.review(around, state() == CURRENT);
+        memory.review(around, !wasRestoring && due().allMatch(each -> each.equals(heldTargets)));
 
         List<Pending> waits = new ArrayList<>();
         memory.damage().list(waits);
@@ -229,6 +237,16 @@ public final class ReplicaStateTracker {
             waits.add(Pending.restoring(Wait::forSaving));
         }
         freshness.list(around, waits);
+        heldTargets = around.depots().stream()
+                .filter(depot ->
+                        depot.state().holdsTargetsBack() && !depot.heard().isStraggler())
+                .map(LinkedPeer::name)
+                .map(name -> Pending.behind(Pending.ALREADY, () -> Wait.behind(name)))
+                .findFirst()
+                .orElse(null);
+        if (heldTargets != null) {
+            waits.add(heldTargets);
+        }
         memory.links().list(waits);
         for (LinkedPeer depot : around.depots()) {
             if (depot.callsThisStranded()) {

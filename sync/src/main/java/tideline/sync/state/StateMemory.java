@@ -375,7 +375,7 @@ public final class StateMemory {
         }
         backlogs.review(isHeard);
         links.review(depots.linked(), linked);
-        if (!env.isDepot() && !own.followsRetirement()) {
+        if (!ownWrites.isEmpty() && !own.followsRetirement()) {
             around.linked().stream().filter(peer -> !peer.isDepot()).forEach(this::dateOwnWritesAt);
         }
         joining.review(around, ownWrites.all());
@@ -425,15 +425,15 @@ public final class StateMemory {
     }
 
     /**
-     * A neighbour names the writes before it says which edition of its entry is the present one. That edition would end the
-     * target along with the link, and a depot of the previous release may have ended the roll call by then.
+     * A train names the writes before it says which edition of its entry is the present one. That edition would end the
+     * target along with the link, and the roll call may be over by then, by answers that an old image had saved.
      */
-    private void dateOwnWritesAt(LinkedPeer neighbour) {
+    private void dateOwnWritesAt(LinkedPeer train) {
         for (Target target : ownWrites.all()) {
-            if (target.holder().equals(neighbour.name())
-                    && neighbour.state().isDated()
-                    && target.sequence() < neighbour.state().sequence()) {
-                ownWrites.replace(targetOf(neighbour, target.writes()));
+            if (target.holder().equals(train.name())
+                    && train.state().isDated()
+                    && target.sequence() < train.state().sequence()) {
+                ownWrites.replace(targetOf(train, target.writes()));
             }
         }
     }

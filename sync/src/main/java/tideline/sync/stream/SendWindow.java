@@ -25,8 +25,17 @@ public final class SendWindow<T> {
     private static final long PROMPT_MILLIS = 1_000;
     private static final long LONGEST_ROUND_TRIP_MILLIS = 3_000;
 
-    /** @param bytesAhead how much was unconfirmed when it was sent */
-    private record Sent<T>(long bytes, long bytesAhead, long atMillis, T note) {}
+    /**
+     * @param bytesAhead how much was unconfirmed when it was sent
+     * @param aheadSinceMillis when the link began on those, as far as this end can tell
+     */
+    private record Sent<T>(long bytes, long bytesAhead, long aheadSinceMillis, long atMillis, T note) {}
+
+    /**
+     * @param bytesPerSecond as the last confirmation showed, or 0. The link may be faster, if it was not kept full
+     * @param hasRunDry whether the receiver had confirmed every earlier message by the time that the last was ready
+     */
+    public record Flow(double bytesPerSecond, boolean hasRunDry) {}
 
     private final long minBytes;
     private final Deque<Sent<T>> unconfirmed = new ArrayDeque<>();
@@ -34,6 +43,9 @@ public final class SendWindow<T> {
     private long creditBytes = MAX_BYTES;
     private long unconfirmedBytes;
     private long confirmedMessages;
+    private long movedMillis;
+    private double bytesPerSecond;
+    private boolean hasRunDry;
     private boolean open;
 
     public SendWindow(long minBytes) {
@@ -85,12 +97,18 @@ public final class SendWindow<T> {
         return unconfirmed.isEmpty() ? 0 : nowMillis - unconfirmed.element().atMillis();
     }
 
+    public Flow flow() {
+        return new Flow(bytesPerSecond, hasRunDry);
+    }
+
     public boolean isEmpty() {
         return unconfirmed.isEmpty();
     }
 
     public void sent(long payloadBytes, long nowMillis, T note) {
-        unconfirmed.add(new Sent<>(payloadBytes + MESSAGE_BYTES, unconfirmedBytes, nowMillis, note));
+        hasRunDry = unconfirmed.isEmpty() && confirmedMessages > 0;
+        movedMillis = unconfirmed.isEmpty() ? nowMillis : movedMillis;
+        unconfirmed.add(new Sent<>(payloadBytes + MESSAGE_BYTES, unconfirmedBytes, movedMillis, nowMillis, note));
         unconfirmedBytes += payloadBytes + MESSAGE_BYTES;
     }
 
@@ -103,6 +121,9 @@ public final class SendWindow<T> {
             long growth = tookMillis < PROMPT_MILLIS ? growthAfter(sent, tookMillis) : -sent.bytes() / 2;
             limitBytes = Math.clamp(limitBytes + growth, minBytes, MAX_BYTES);
             unconfirmedBytes -= sent.bytes();
+            movedMillis = nowMillis;
+            bytesPerSecond =
+                    1000.0 * (sent.bytesAhead() + sent.bytes()) / Math.max(1, nowMillis - sent.aheadSinceMillis());
             each.accept(sent.note());
         }
     }

@@ -17,6 +17,9 @@ final class ScheduledBacklog {
     /** If two periods' last reports are further than this from a period apart, the bytes stopped or started between. */
     private static final double MOST_SKEW = 0.4;
 
+    /** Any depot would keep a filtered backlog's link idle for about so long in all. */
+    private static final long USUAL_FILTERING_MILLIS = 4_000;
+
     final BacklogSender sender;
     final TrialTurn trial;
 
@@ -29,6 +32,11 @@ final class ScheduledBacklog {
     private boolean wasHeldBack;
     private boolean wasLimitedBySource;
     private boolean isLimitedByFiltering;
+    private final long firstBytes;
+
+    /** For how long its link has had nothing to carry, because this end was still reading. */
+    private long idleMillis;
+
     private long countedBytes;
     private long countedMillis;
     private double bytesPerSecond;
@@ -55,7 +63,8 @@ final class ScheduledBacklog {
         this.sender = sender;
         this.trial = trial;
         this.sinceMillis = sinceMillis;
-        countedBytes = deliveredBytes();
+        firstBytes = deliveredBytes();
+        countedBytes = firstBytes;
         isLimitedByFiltering = sender.isFiltered();
     }
 
@@ -107,6 +116,17 @@ final class ScheduledBacklog {
         return isLimitedByFiltering;
     }
 
+    /** For how long the depot's cores have kept a filtered backlog waiting, if that is longer than usual. Otherwise 0. */
+    long waitedForCoresMillis() {
+        return sender.isFiltered() && !isUrgent() && idleMillis > USUAL_FILTERING_MILLIS ? idleMillis : 0;
+    }
+
+    /** Half as long again, unless it will be over sooner. That errs low, so no train moves between depots that are both busy. */
+    long waitForCoresMillis() {
+        double shareLeft = (double) sender.bytesLeft() / (1 + countedBytes - firstBytes);
+        return (long) (Math.min(0.5, shareLeft) * waitedForCoresMillis());
+    }
+
     boolean isRunning() {
         return running;
     }
@@ -124,6 +144,7 @@ final class ScheduledBacklog {
         long bytes = deliveredBytes() - countedBytes;
         long betweenReports = sender.peer().arrivedMillis() - countedMillis;
         countedBytes += bytes;
+        idleMillis += sender.isLimitedBySource() ? periodMillis : 0;
         countedMillis += betweenReports;
         // A slow link brings only a few lumps of bytes in a period. Timed from lump to lump, a steady rate reads
         // steady.

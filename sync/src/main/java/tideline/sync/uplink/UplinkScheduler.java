@@ -173,8 +173,15 @@ public final class UplinkScheduler {
                 .ifPresent(backlog -> backlog.inviteToLookElsewhere(nowMillis));
     }
 
-    /** How long a train that came now would wait. Until some do wait, only the urgent are in its way. */
+    /** How long a train that came now would wait. It is taken to fare like the one that has waited longest for cores. */
     public long newcomersWaitMillis() {
+        return ranked.stream()
+                .mapToLong(ScheduledBacklog::waitedForCoresMillis)
+                .reduce(newcomersWaitForLinkMillis(), Math::max);
+    }
+
+    /** Until some do wait, only the urgent are in its way. */
+    private long newcomersWaitForLinkMillis() {
         boolean hasQueue = !ranked.stream().allMatch(ScheduledBacklog::isRunning);
         return link.millisToCarry(ranked.stream()
                 .filter(backlog -> hasQueue || backlog.isUrgent())
@@ -254,7 +261,8 @@ public final class UplinkScheduler {
         for (ScheduledBacklog backlog : ranked) {
             double own = bytesInTheWay(backlog);
             if (backlog.isRunning()) {
-                backlog.setPlace(0, 0);
+                long millis = backlog.waitForCoresMillis();
+                backlog.setPlace(millis == 0 ? 0 : ++waiting, millis);
             } else {
                 backlog.setPlace(++waiting, link.millisToCarry(Math.max(0, bytesAhead - bytesBeside / 2)));
                 bytesBeside -= beside.isEmpty() ? 0 : beside.remove();

@@ -233,6 +233,32 @@ public sealed interface StateMessage extends Message.Tagged {
         }
     }
 
+    /** To a depot that takes shares: whether the sender keeps targets from it. It is not current while that is so. */
+    record TargetsHeld(boolean isSo) implements StateMessage {
+        @Override
+        public int kind() {
+            return 9;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.flag(1, isSo);
+        }
+    }
+
+    /** The answer: whether the sender waits for nothing else, and so must be sent every target. */
+    record TargetsWanted(boolean isSo) implements StateMessage {
+        @Override
+        public int kind() {
+            return 10;
+        }
+
+        @Override
+        public void writeTo(FieldWriter out, ClockMap base) {
+            out.flag(1, isSo);
+        }
+    }
+
     /** @param writes what the receiver must hold before it takes these answers */
     record Answers(List<Answer> answers, ClockMap writes) implements StateMessage {
         public static final int MOST_ANSWERS = 100_000;
@@ -274,6 +300,8 @@ public sealed interface StateMessage extends Message.Tagged {
             case 6 -> new ShareMoved(in.value(1, from -> WireFields.bounded(ClockMap.readFrom(from))));
             case 7 -> new DepotsSought(in.values(1, Membership.MOST_DEPOTS, Clock::readWriter));
             case 8 -> new DepotFound(in.value(1, Clock::readWriter));
+            case 9 -> new TargetsHeld(in.flag(1));
+            case 10 -> new TargetsWanted(in.flag(1));
             default -> throw new MalformedException("unknown message about the state");
         };
     }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import tideline.clock.Clock;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
@@ -40,15 +41,31 @@ class ParcelPackerTest {
         assertEquals(2, packed.parcels().size());
     }
 
+    @Test
+    void aClockIsNotJoinedToItsParentIfThatWasParkedAfterIt() {
+        var parent = new Tag(CLOCK, 1);
+        var child = new Tag(CLOCK + 1, 1);
+        lineage.add(new Clock(CLOCK, "train", List.of()));
+        lineage.add(new Clock(child.clock(), "train", List.of(parent)));
+        var outbox = Outbox.open(new MemoryDisk(), lineage, 1 << 16);
+        outbox.keep(List.of(parcelOf(child, ClockMap.of(List.of(parent))), parcelOf(parent, ClockMap.EMPTY)));
+        var wanted = new TickSet();
+        List.of(parent, child).forEach(tag -> wanted.add(tag.clock(), 1, 1));
+
+        var packed = new ParcelPacker(wanted, ClockMap.EMPTY, 1 << 20, _ -> true, UnaryOperator.identity())
+                .pack(outbox, 0, 1 << 20, _ -> false);
+
+        assertEquals(wanted, packed.writes());
+        assertEquals(2, packed.parcels().size());
+    }
+
     private Parcel parcelOf(long tick, long neededTick) {
+        return parcelOf(new Tag(CLOCK, tick), ClockMap.of(List.of(new Tag(CLOCK, neededTick))));
+    }
+
+    private Parcel parcelOf(Tag tag, ClockMap needs) {
         var write = new Write(
-                new Tag(CLOCK, tick),
-                tick,
-                Op.PUT,
-                Merge.KEEP,
-                new Key("notes", "1"),
-                List.of(Field.of("n", "1")),
-                List.of());
-        return Parcel.of(ClockMap.of(List.of(new Tag(CLOCK, neededTick))), Blocks.encode(List.of(write), lineage));
+                tag, tag.tick(), Op.PUT, Merge.KEEP, new Key("notes", "1"), List.of(Field.of("n", "1")), List.of());
+        return Parcel.of(needs, Blocks.encode(List.of(write), lineage));
     }
 }

@@ -63,12 +63,11 @@ final class Relay {
 
     /** Sends both ends a TCP reset at once, whatever is still under way. */
     void reset() {
-        for (Socket socket : new Socket[] {dialler, peer}) {
-            quietly(() -> {
-                socket.setSoLinger(true, 0);
-                socket.close();
-            });
-        }
+        // Both before either is closed, or the relay could pass on the first close as an orderly one.
+        quietly(() -> dialler.setSoLinger(true, 0));
+        quietly(() -> peer.setSoLinger(true, 0));
+        quietly(dialler::close);
+        quietly(peer::close);
         ended.countDown();
     }
 

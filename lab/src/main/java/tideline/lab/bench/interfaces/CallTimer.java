@@ -74,6 +74,16 @@ final class CallTimer {
             int rank = assets.drawRank(random);
             require(assets.pageAfter(rank), session.pageAfter(assets.id(rank)));
         });
+        // The first calls met cold code, and files as the import left them.
+        try (Session session = database.connect()) {
+            time("count_filtered_later_ms", () -> session.countWorn(LINE), assets.worn(LINE));
+            time("unindexed_top_20_later_ms", () -> session.newest(LINE), assets.newest(LINE));
+        }
+        rate(
+                "last_20_ids_1_client",
+                1,
+                database::connect,
+                (session, _, _) -> require(assets.lastIds(), session.lastIds()));
         watch = new Stopwatch();
         database.buildIndex();
         note("index_build_s", watch.seconds());

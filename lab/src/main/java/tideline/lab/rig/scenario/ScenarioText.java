@@ -144,12 +144,20 @@ public final class ScenarioText {
                 words("neighbours").stream().map(yard -> replicas(yard, layout)).toList());
     }
 
-    /** Spread evenly by the trains' numbers, so that they bear no relation to the shuffled order of a spread heal. */
     private Map<String, Integer> gapMinutes(Layout layout) {
         if (setting("gaps").isEmpty()) {
             return Map.of();
         }
-        Matcher gaps = GAPS.matcher(setting("gaps"));
+        Map<String, Integer> minutes = new LinkedHashMap<>();
+        for (String group : setting("gaps").split(" and ", -1)) {
+            minutes.putAll(gapMinutes(group, layout));
+        }
+        return minutes;
+    }
+
+    /** Spread evenly by the trains' numbers, so that they bear no relation to the shuffled order of a spread heal. */
+    private static Map<String, Integer> gapMinutes(String group, Layout layout) {
+        Matcher gaps = GAPS.matcher(group);
         if (!gaps.matches()) {
             throw new IllegalArgumentException("expected: gaps TRAINS from TIME to TIME");
         }

@@ -29,6 +29,13 @@ class ScenarioTest {
     }
 
     @Test
+    void eachGroupOfGapsIsSpreadByItself() {
+        Scenario scenario = ScenarioText.parse("trains 5\ngaps train-1..2 from 9m to 11m and train-5 from 1m to 1m", 1);
+
+        assertEquals(Map.of("train-1", 9, "train-2", 11, "train-5", 1), scenario.gapMinutes());
+    }
+
+    @Test
     void everyScenarioInTheRepositoryParsesAlikeOnEveryHost() throws IOException {
         try (Stream<Path> files = Files.list(SCENARIOS)) {
             List<Path> scenarios =

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,11 +84,11 @@ public final class ReadScheduler {
     private final Supplier<View> views;
     private final Supplier<View> lastingViews;
     private final SpoolSpace spools;
-    private final Semaphore buffering;
+    private final Readers buffering;
     private final Semaphore slices;
 
     /** Buffered reads by id have readers of their own, so that they never queue behind queries. */
-    private final Semaphore singleRecords;
+    private final Readers singleRecords;
 
     private final Semaphore streams = new Semaphore(MAX_STREAMED, true);
     private final Semaphore largeKept = new Semaphore(LARGE_KEPT_BYTES, true);
@@ -115,8 +114,8 @@ public final class ReadScheduler {
         this.lastingViews = lastingViews;
         this.spools = spools;
         this.helperThreads = new HelperThreads(isTakingBacklog);
-        this.buffering = new Semaphore(readers, true);
-        this.singleRecords = new Semaphore(Math.ceilDiv(readers, 2), true);
+        this.buffering = new Readers("read-short-", readers);
+        this.singleRecords = new Readers("read-by-id-", Math.ceilDiv(readers, 2));
         this.slices = new Semaphore(Math.ceilDiv(readers, 2), true);
     }
 
@@ -167,13 +166,7 @@ public final class ReadScheduler {
 
     /** Waits briefly, until the short reads that are queued now have begun. */
     public void awaitQueued() {
-        try {
-            if (buffering.hasQueuedThreads() && buffering.tryAcquire(LONGEST_YIELD.toNanos(), TimeUnit.NANOSECONDS)) {
-                buffering.release();
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
+        buffering.awaitQueued(LONGEST_YIELD);
     }
 
     /** For a read that is usually long. */
@@ -201,15 +194,14 @@ public final class ReadScheduler {
         }
     }
 
-    private boolean tryBuffered(Reading reading, Semaphore readers, Request request, OutputStream client)
+    private boolean tryBuffered(Reading reading, Readers readers, Request request, OutputStream client)
             throws IOException {
         try (var out = SpooledOutput.withheld(spools, request, client)) {
-            try {
-                request.acquire(readers);
-                read(reading, new PacedViews(views, new Buffering(out)), out);
-            } finally {
-                request.release(readers);
-            }
+            runOn(readers, () -> {
+                request.requireClient();
+                reading.write(new PacedViews(views, new Buffering(out)), out);
+                return true;
+            });
             out.drain();
             return true;
         } catch (SpooledOutput.OverflowException _) {
@@ -226,6 +218,10 @@ public final class ReadScheduler {
 
     /** For a caller that itself sees to it that there is little such work at a time. */
     public <T> T onPlatformThread(Work<T> work) throws IOException {
+        return runOn(threads, work);
+    }
+
+    private static <T> T runOn(Executor threads, Work<T> work) throws IOException {
         var done = new CompletableFuture<T>();
         threads.execute(() -> {
             try {

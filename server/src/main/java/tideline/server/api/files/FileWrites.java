@@ -10,6 +10,7 @@ import tideline.base.budget.Limit;
 import tideline.base.budget.LimitExceededException;
 import tideline.clock.Tag;
 import tideline.files.content.FileDraft;
+import tideline.files.content.FileHasher;
 import tideline.files.content.FileId;
 import tideline.files.content.FileReference;
 import tideline.record.Edit;
@@ -78,9 +79,19 @@ public final class FileWrites {
                 call.replaces());
         writes.refuseEarly(setting.apply("{}"), call);
 
-        FileId id = receive(request);
+        long declaredBytes = request.declaredBytes(FileId.MAX_BYTES, TOO_LARGE);
+        // A copy of a saved upload needs no room, but only its bytes show that it is one.
+        boolean isOnlyHashed = declaredBytes > 0 && writes.mayBeCopy(call) && !files.makeRoom(declaredBytes);
+        FileId id;
+        request.join(underWay);
+        try {
+            id = isOnlyHashed ? hash(request, declaredBytes) : receive(request, declaredBytes);
+        } finally {
+            request.release(underWay.places());
+        }
         String reference = new FileReference(id, type).toJson();
-        Tag tag = save(setting.apply(reference), id, call);
+        Edit edit = setting.apply(reference);
+        Tag tag = isOnlyHashed ? writes.findUpload(edit, call, noRoom()) : save(edit, id, call);
         return JsonOutput.object(
                 peerTimeout == null || awaitOnPeer(tag, id, peerTimeout, request) ? 200 : 202, json -> {
                     json.writeStringField("tag", replica.storage().lineage().format(tag));
@@ -89,9 +100,15 @@ public final class FileWrites {
                 });
     }
 
-    private FileId receive(Request request) throws IOException {
-        long declaredBytes = request.declaredBytes(FileId.MAX_BYTES, TOO_LARGE);
-        request.join(underWay);
+    private static FileId hash(Request request, long declaredBytes) throws IOException {
+        var hasher = new FileHasher(declaredBytes);
+        while (request.nextPiece(FileId.MAX_BYTES - hasher.sizeBytes(), TOO_LARGE) instanceof byte[] piece) {
+            hasher.append(piece);
+        }
+        return hasher.finish();
+    }
+
+    private FileId receive(Request request, long declaredBytes) throws IOException {
         requireRoom(declaredBytes);
         try (FileDraft draft = files.newDraft()) {
             long checkedBytes = 0;
@@ -109,17 +126,19 @@ public final class FileWrites {
             return id;
         } catch (UncheckedIOException failure) {
             throw Problem.unavailable("Nothing was saved, because the disk has failed: " + failure.getMessage());
-        } finally {
-            request.release(underWay.places());
         }
     }
 
     private void requireRoom(long bytes) throws IOException {
         if (!files.makeRoom(bytes)) {
-            throw new Problem(
-                    507,
-                    "This replica has no room for the file, and nothing was saved. Free some space, and send it again.");
+            throw noRoom();
         }
+    }
+
+    private static Problem noRoom() {
+        return new Problem(
+                507,
+                "This replica has no room for the file, and nothing was saved. Free some space, and send it again.");
     }
 
     private Tag save(Edit edit, FileId id, Call call) throws IOException {

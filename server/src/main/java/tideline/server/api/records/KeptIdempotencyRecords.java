@@ -34,12 +34,39 @@ final class KeptIdempotencyRecords {
 
     /** @param runMillis for how long the replica has been open, which counts although it has taken no request yet */
     KeptIdempotencyRecords(IdempotencyRecordFile file, long runMillis) {
+        this(file, nanosAgo(runMillis), nanosAgo(runMillis), Map.of());
+    }
+
+    /** After a restart inside the process, on the same disk. */
+    KeptIdempotencyRecords(IdempotencyRecordFile file, KeyAges before) {
+        this(file, before.keptSinceNanos(), System.nanoTime(), before.savedNanos());
+    }
+
+    private KeptIdempotencyRecords(
+            IdempotencyRecordFile file, long sinceNanos, long openedNanos, Map<IdempotencyRecord, Long> knownNanos) {
         this.file = file;
         startNanos = System.nanoTime();
         nextProbeNanos = startNanos;
-        long openedNanos = startNanos - TimeUnit.MILLISECONDS.toNanos(runMillis);
-        keptSinceNanos = openedNanos;
-        file.readKept().forEach(idempotencyRecord -> add(idempotencyRecord, openedNanos));
+        keptSinceNanos = sinceNanos;
+        List<IdempotencyRecord> kept = file.readKept();
+        // The file is in order, so one whose time is unknown is no later than the next.
+        long[] nanos = new long[kept.size() + 1];
+        nanos[kept.size()] = openedNanos;
+        for (int i = kept.size() - 1; i >= 0; i--) {
+            nanos[i] = knownNanos.getOrDefault(kept.get(i), nanos[i + 1]);
+        }
+        for (int i = 0; i < kept.size(); i++) {
+            add(kept.get(i), nanos[i]);
+        }
+    }
+
+    /** @param reachMillis how far back the replica vouches for its keys */
+    synchronized KeyAges ages(String diskId, long reachMillis) {
+        return new KeyAges(diskId, nanosAgo(reachMillis), Map.copyOf(savedNanos));
+    }
+
+    private static long nanosAgo(long millis) {
+        return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(millis);
     }
 
     /** Idempotency records that the disk has refused are not missing, so this first tries to read them again. */
@@ -56,7 +83,7 @@ final class KeptIdempotencyRecords {
         return byKeyHash.containsKey(keyHash);
     }
 
-    /** How far back no idempotency record of this run is missing. */
+    /** How far back no idempotency record of this process is missing. */
     synchronized long reachMillis() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - keptSinceNanos);
     }
@@ -115,7 +142,7 @@ final class KeptIdempotencyRecords {
 
     private void forgetOldest() {
         Map.Entry<IdempotencyRecord, Long> oldest = savedNanos.pollFirstEntry();
-        keptSinceNanos = oldest.getValue();
+        keptSinceNanos = Math.max(keptSinceNanos, oldest.getValue());
         hasForgotten = true;
         heapBytes -= heapBytesOf(oldest.getKey());
         byKeyHash.computeIfPresent(RequestIdentity.keyHashIn(oldest.getKey().key()), (_, idempotencyRecords) -> {

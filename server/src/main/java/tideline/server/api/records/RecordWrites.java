@@ -152,6 +152,20 @@ public final class RecordWrites {
                 .getFirst();
     }
 
+    /** Whether an earlier request may have had this one's key. */
+    public boolean mayBeCopy(Call call) {
+        return repeats.mayBeCopy(call.request());
+    }
+
+    /** For an upload whose bytes could not be stored. It gets its first tag if it is a copy of a saved one, and else the refusal. */
+    public Tag findUpload(Edit edit, Call call, Problem refusal) throws IOException {
+        List<Edit> edits = List.of(edit);
+        return save(edits, edits, call, () -> {
+                    throw refusal;
+                })
+                .getFirst();
+    }
+
     public Response batch(Call call) throws IOException {
         Merge merge = InputChecks.merge(call.parameter("merge"));
         Duration peerTimeout = peerTimeout(call);

@@ -74,11 +74,21 @@ public final class RepeatedWrites {
     /** The keys that were surely new as their only request began. A long upload may outlast its mark. */
     private final Set<String> newAtStart = ConcurrentHashMap.newKeySet();
 
-    public RepeatedWrites(BlockingReplica replica) {
+    /** The disk that this process's last run had too, if any. Its window is older than this run. */
+    private final @Nullable String inheritedDiskId;
+
+    /** @param before null unless the replica has started again inside its process */
+    public RepeatedWrites(BlockingReplica replica, @Nullable KeyAges before) {
         this.replica = replica;
-        idempotencyRecords = new KeptIdempotencyRecords(
-                replica.idempotencyRecords(),
-                replica.retryWindow().map(RetryWindow.Open::ageMillis).orElse(0L));
+        if (before != null && before.diskId().equals(replica.diskId())) {
+            inheritedDiskId = before.diskId();
+            idempotencyRecords = new KeptIdempotencyRecords(replica.idempotencyRecords(), before);
+        } else {
+            inheritedDiskId = null;
+            idempotencyRecords = new KeptIdempotencyRecords(
+                    replica.idempotencyRecords(),
+                    replica.retryWindow().map(RetryWindow.Open::ageMillis).orElse(0L));
+        }
         earlier = new EarlierIdempotencyRecords(replica.storage());
         earlierAttempts = new EarlierAttempts(
                 replica.storage().lineage(), replica.storage().outbox());
@@ -121,6 +131,11 @@ public final class RepeatedWrites {
                 newAtStart.remove(keyHash);
             }
         }
+    }
+
+    /** Once no request is being served. */
+    public KeyAges ages() {
+        return idempotencyRecords.ages(replica.diskId(), reachMillis());
     }
 
     public KeyMark mark() {
@@ -239,9 +254,20 @@ public final class RepeatedWrites {
     private Problem withReach(Problem refusal, String keyHash) {
         // A request that has come as far as the window is known not to be the copy of one that this disk has saved.
         boolean vouches = !hasBeenSeen(keyHash) || refusal.headers().containsKey(DiskIdHeader.NAME);
-        long ageMillis = replica.retryWindow().map(RetryWindow.Open::ageMillis).orElse(Long.MAX_VALUE);
-        return refusal.withHeader(
-                KeysKeptHeader.NAME,
-                Long.toString(vouches ? Math.min(ageMillis, idempotencyRecords.reachMillis()) : 0));
+        Problem told = vouches || refusal.status() < 500
+                ? refusal
+                : new Problem(
+                        refusal.status(),
+                        refusal.detail() + " An earlier request with this " + KEY_HEADER + " may have been saved.",
+                        refusal.headers());
+        return told.withHeader(KeysKeptHeader.NAME, Long.toString(vouches ? reachMillis() : 0));
+    }
+
+    private long reachMillis() {
+        long windowMillis = replica.retryWindow()
+                .filter(open -> !open.diskId().equals(inheritedDiskId))
+                .map(RetryWindow.Open::ageMillis)
+                .orElse(Long.MAX_VALUE);
+        return Math.min(windowMillis, idempotencyRecords.reachMillis());
     }
 }

@@ -3,7 +3,10 @@ package tideline.server.api.records;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tideline.clock.Tag;
 import tideline.sync.commit.IdempotencyRecord;
@@ -25,5 +28,24 @@ class KeptIdempotencyRecordsTest {
         disk.stopRefusingReads();
 
         assertEquals(idempotencyRecords, kept.under(keyHash));
+    }
+
+    @Test
+    void afterARestartInTheProcessTheKeysReachBackOnlyToTheLastThatGaveWay() {
+        List<IdempotencyRecord> tooMany = IntStream.rangeClosed(1, 12_000)
+                .mapToObj(
+                        tick -> IdempotencyRecord.of(RequestIdentity.hashOfKey("k" + tick), List.of(new Tag(1, tick))))
+                .toList();
+        var disk = new MemoryDisk();
+        IdempotencyRecordFile.restore(disk, tooMany);
+        long nowNanos = System.nanoTime();
+        var before = new KeyAges(
+                "disk",
+                nowNanos - Duration.ofHours(9).toNanos(),
+                Map.of(tooMany.getLast(), nowNanos - Duration.ofHours(2).toNanos()));
+
+        var kept = new KeptIdempotencyRecords(new IdempotencyRecordFile(disk, _ -> true), before);
+
+        assertEquals(2, Duration.ofMillis(kept.reachMillis()).toHours());
     }
 }

@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.scope;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -7,8 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
 import tideline.record.Field;
 import tideline.record.Merge;
@@ -17,6 +20,7 @@ import tideline.record.range.Scope;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Wait;
 
@@ -126,6 +130,19 @@ class StrandedTrainTest extends Script {
     /** While one depot is away, the train keeps the parcels of writes that have left its log. */
     @RepeatedTest(SEEDS)
     void itIsNotCalledStrandedIfOnlyAnotherCarriersParcelNeedsLostWrites() {
+        letACarriersParcelNeedLostWrites(_ -> {});
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfItsOwnParcelsComeOutOfOrder() {
+        letACarriersParcelNeedLostWrites(outbox -> {
+            Outbox.Entry first = outbox.read(0, Integer.MAX_VALUE).entries().getFirst();
+            outbox.keep(List.of(first.parcel()));
+            outbox.discard(entry -> entry.position() == first.position());
+        });
+    }
+
+    private void letACarriersParcelNeedLostWrites(Consumer<Outbox> changeTrainsOutbox) {
         Machine depot = depots.getFirst();
         Machine carrier = fleet.addTrain("carrier", "depot-1");
         fleet.converge();
@@ -133,16 +150,19 @@ class StrandedTrainTest extends Script {
         fleet.network().isolate(carrier);
         save(carrier, 1);
         Runnable exit = fleet.network().isolate(train);
-        save(train, Op.PUT, Merge.KEEP, "own", Field.of("n", "1"));
-        Parcel own = train.process()
-                .outbox()
-                .read(0, Integer.MAX_VALUE)
-                .entries()
-                .getLast()
-                .parcel();
-        depot.process()
-                .outbox()
-                .keep(List.of(Parcel.of(carrier.process().log().extent().newest(), own.blocks())));
+        for (String id : List.of("earlier", "own")) {
+            save(train, Op.PUT, Merge.KEEP, id, Field.of("n", "1"));
+            Parcel own = train.process()
+                    .outbox()
+                    .read(0, Integer.MAX_VALUE)
+                    .entries()
+                    .getLast()
+                    .parcel();
+            depot.process()
+                    .outbox()
+                    .keep(List.of(Parcel.of(carrier.process().log().extent().newest(), own.blocks())));
+        }
+        changeTrainsOutbox.accept(train.process().outbox());
         DiskImage image = depot.backUp();
         fleet.scrap(carrier);
         exit.run();
@@ -157,18 +177,9 @@ class StrandedTrainTest extends Script {
         assertFalse(isStranded());
     }
 
-    /** Its own lost write has left its log, and leaves a hole in its clock, so the depot must give the later one a new tag. */
     @RepeatedTest(SEEDS)
     void theCommandThatItNamesFreesAWriteThatFollowsALostOneOfItsOwn() {
-        fleet.converge();
-        List<DiskImage> images = depots.stream().map(Machine::backUp).toList();
-        save(train, Op.PUT, Merge.KEEP, "settled", Field.of("n", "0"));
-        keepWriting(depots.getLast());
-        fleet.runFor(BEYOND_RETENTION);
-        keepWriting();
-        runUntilOutboxIsEmpty(train);
-        rollBackTo(images);
-        fleet.runUntil(this::isStranded);
+        strandBehindItsOwnLostWrite();
         boolean isForced = train.status().waitingFor().stream()
                 .anyMatch(wait -> wait.message().contains("accept-loss --force"));
 
@@ -179,6 +190,67 @@ class StrandedTrainTest extends Script {
 
         fleet.converge();
         assertNotNull(read(depots.getLast(), "own"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void itGoesOnSayingSoOnceItsWritesHaveNewTags() {
+        strandBehindItsOwnLostWrite();
+
+        depots.getFirst().acceptLoss();
+
+        stayStranded();
+        assertNotNull(read(depots.getLast(), "own"));
+        assertEquals(0, depots.getFirst().status().outbox().parkedWrites());
+    }
+
+    @RepeatedTest(SEEDS)
+    void itSaysSoAgainToADepotThatHasRestartedSinceTheNewTags() {
+        strandBehindItsOwnLostWrite();
+        depots.getFirst().acceptLoss();
+        fleet.runUntil(() -> read(depots.getLast(), "own") != null);
+
+        depots.getFirst().kill();
+        fleet.runUntil(() -> !isStranded());
+        depots.getFirst().start();
+
+        fleet.runUntil(this::isStranded);
+        stayStranded();
+    }
+
+    @RepeatedTest(SEEDS)
+    void itGoesOnSayingSoWhileItsDepotTakesAnotherBacklog() {
+        fleet.converge();
+        rollBackBothDepots();
+        fleet.runUntil(this::isStranded);
+        depots.getLast().kill();
+        Runnable relink = fleet.network().separate(depots.getFirst(), depots.getLast());
+        depots.getLast().start();
+        save(depots.getLast(), 50);
+
+        depots.getFirst().slowDown(Lane.COMMIT, 4_000, 4_001);
+        relink.run();
+
+        stayStranded();
+    }
+
+    /** Its own lost write has left its log, and leaves a hole in its clock, so the depot must give the later one a new tag. */
+    private void strandBehindItsOwnLostWrite() {
+        fleet.converge();
+        List<DiskImage> images = depots.stream().map(Machine::backUp).toList();
+        save(train, Op.PUT, Merge.KEEP, "settled", Field.of("n", "0"));
+        keepWriting(depots.getLast());
+        fleet.runFor(BEYOND_RETENTION);
+        keepWriting();
+        runUntilOutboxIsEmpty(train);
+        rollBackTo(images);
+        fleet.runUntil(this::isStranded);
+    }
+
+    private void stayStranded() {
+        for (int i = 0; i < 600; i++) {
+            fleet.runFor(ofMillis(100));
+            assertTrue(isStranded(), fleet::toString);
+        }
     }
 
     private void rollBackBothDepots() {
