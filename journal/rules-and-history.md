@@ -33,5 +33,4 @@ A write to a collection without rules costs two volatile reads, and a look in a 
 ## What remains
 
 - A replica with an empty store knows no rules, so an anonymous token's writes there have no check and no entry.
-- An idempotency record has the entries' tags among the writes'. If a batch mixed collections with and without history, and the rules change before its retry, that retry gets tags that may be later than its own.
 - An erasure does not reach entries that have yet to arrive.

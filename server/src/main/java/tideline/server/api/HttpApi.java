@@ -206,7 +206,7 @@ public final class HttpApi implements Handler {
 
     @Override
     public Response handle(Request request) throws IOException {
-        return repeats.attend(RepeatedWrites.keyOf(request), () -> serve(request));
+        return repeats.attend(request, () -> serve(request));
     }
 
     private Response serve(Request request) throws IOException {
@@ -219,6 +219,7 @@ public final class HttpApi implements Handler {
             request.markPublic();
         } else {
             authorisation.require();
+            repeats.noteCaller(call);
             route.requireKnownParameters(call);
             // So that a wrong value is found out now, and not on the day that the replica is restoring.
             call.allowsPartial();

@@ -17,6 +17,9 @@ import tideline.sync.refill.CopyFinder;
 
 /** Decides whether any attempt that left an idempotency record was saved, and refuses the retry while nobody can tell. Thread-safe. */
 final class EarlierAttempts {
+    /** @param tags all of the commit's, as they are now */
+    record Saved(IdempotencyRecord attempt, List<Tag> tags) {}
+
     private final Lineage lineage;
     private final Outbox outbox;
     private final CopyFinder copies;
@@ -29,15 +32,16 @@ final class EarlierAttempts {
 
     /** A crash may have come between an idempotency record and its writes. They may also be lost for now, and come back. */
     @Nullable
-    List<Tag> savedAmong(List<IdempotencyRecord> attempts, ClockMap logged, boolean mayRegainWrites) {
+    Saved savedAmong(List<IdempotencyRecord> attempts, ClockMap logged, boolean mayRegainWrites) {
         var held = new CausalContext(lineage, logged);
         // A blind write is saved once it is parked, unless a power cut could still take its parcel.
         boolean mayLoseParcels = outbox.mayLoseLastChange();
         if (!mayLoseParcels) {
             held.add(outbox.lastTags());
         }
-        List<Tag> saved = attempts.stream()
-                .flatMap(idempotencyRecord -> heldTagsOf(idempotencyRecord, held).stream())
+        Saved saved = attempts.stream()
+                .flatMap(idempotencyRecord ->
+                        heldTagsOf(idempotencyRecord, held).map(tags -> new Saved(idempotencyRecord, tags)).stream())
                 .findFirst()
                 .orElse(null);
         if (saved == null && mayRegainWrites) {

@@ -17,6 +17,9 @@ final class KeptIdempotencyRecords {
     private static final int BYTES_PER_KEY = 360;
     private static final int BYTES_PER_RUN = 40;
 
+    /** More than it takes here, so that the file, which holds fewer bytes, never has room for fewer keys. */
+    private static final int BYTES_PER_CHARACTER = 6;
+
     /** For so long after the start, requests wait for a read error to pass. A bad sector must not hold them up for good. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -74,13 +77,11 @@ final class KeptIdempotencyRecords {
         while (!readRefused() && System.nanoTime() - startNanos < PATIENCE_NANOS) {
             LockSupport.parkNanos(POLL_NANOS);
         }
-        synchronized (this) {
-            return List.copyOf(byKeyHash.getOrDefault(keyHash, List.of()));
-        }
+        return knownUnder(keyHash);
     }
 
-    synchronized boolean has(String keyHash) {
-        return byKeyHash.containsKey(keyHash);
+    synchronized List<IdempotencyRecord> knownUnder(String keyHash) {
+        return List.copyOf(byKeyHash.getOrDefault(keyHash, List.of()));
     }
 
     /** How far back no idempotency record of this process is missing. */
@@ -152,6 +153,11 @@ final class KeptIdempotencyRecords {
     }
 
     private static int heapBytesOf(IdempotencyRecord idempotencyRecord) {
-        return BYTES_PER_KEY + BYTES_PER_RUN * idempotencyRecord.runs().size();
+        return BYTES_PER_KEY
+                + BYTES_PER_RUN * idempotencyRecord.runs().size()
+                + BYTES_PER_CHARACTER
+                        * RequestIdentity.entriesIn(idempotencyRecord.key())
+                                .text()
+                                .length();
     }
 }

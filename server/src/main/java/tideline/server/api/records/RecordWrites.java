@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.LimitExceededException;
 import tideline.clock.CausalContext;
@@ -28,6 +29,8 @@ import tideline.server.api.call.PartialAnswers;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonInput;
 import tideline.server.api.json.JsonOutput;
+import tideline.server.api.records.RepeatedWrites.Commit;
+import tideline.server.api.rules.EntryPlaces;
 import tideline.server.api.rules.RuledWrites;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
@@ -124,7 +127,7 @@ public final class RecordWrites {
     /** For the first parts of a request that is too large for one commit. A copy of the request saves them again. */
     public void saveAhead(List<Edit> edits, Call call) throws IOException {
         rights.require(edits, call);
-        commit(signed(edits, call), null, call);
+        commit(signed(edits, call), _ -> null, call);
     }
 
     /** Spares a client the sending of a large body that is outside the scope, or whose condition has already failed. */
@@ -258,7 +261,7 @@ public final class RecordWrites {
             return commit(signed(edits, call), identity, call);
         });
         call.scope().noteSaved(edits);
-        return ruled.ownTags(edits, tags);
+        return tags;
     }
 
     /** A salvaged line keeps the user of its original. */
@@ -269,7 +272,8 @@ public final class RecordWrites {
                 : edits.stream().map(edit -> edit.withAuthor(user)).toList();
     }
 
-    private List<Tag> commit(List<Edit> edits, @Nullable String identity, Call call) throws IOException {
+    private Commit commit(List<Edit> edits, Function<EntryPlaces, @Nullable String> identity, Call call)
+            throws IOException {
         // Only now, since the copy of a request that was saved under an earlier scope must get its first answer.
         call.scope().requireWritable(edits);
         preconditions.admit(edits, call.request());
@@ -280,15 +284,15 @@ public final class RecordWrites {
         }
         long spell = ownPuts.spell();
         long start = System.nanoTime();
-        WriteOutcome outcome = ruled.write(edits, identity, call);
+        RuledWrites.Result result = ruled.write(edits, identity, call);
         preconditions.release(call.request());
-        return switch (outcome) {
+        return switch (result.outcome()) {
             case WriteOutcome.Saved(var tags) -> {
                 metrics.countSaved(isSalvaged(edits) ? tags.size() : edits.size(), System.nanoTime() - start);
                 if (!isSalvaged(edits)) {
                     ownPuts.add(spell, edits, tags);
                 }
-                yield tags;
+                yield new Commit(tags, result.entries());
             }
             case WriteOutcome.DiskFull() ->
                 throw new Problem(507, "The disk is full, and nothing was saved. Free some space, and send it again.");

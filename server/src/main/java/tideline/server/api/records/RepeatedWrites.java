@@ -5,9 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.LimitExceededException;
 import tideline.clock.ClockMap;
@@ -17,6 +18,8 @@ import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.json.DiskIdHeader;
 import tideline.server.api.json.KeysKeptHeader;
+import tideline.server.api.records.KeyUses.Use;
+import tideline.server.api.rules.EntryPlaces;
 import tideline.server.http.Problem;
 import tideline.server.http.Request;
 import tideline.server.http.Response;
@@ -42,9 +45,16 @@ import tideline.sync.idempotency.RetryWindow;
 public final class RepeatedWrites {
     private static final String KEY_HEADER = "Idempotency-Key";
 
+    /** @param tags all of the commit's, with those of the history */
+    record Commit(List<Tag> tags, EntryPlaces entries) {
+        List<Tag> ownTags() {
+            return entries.ownTags(tags);
+        }
+    }
+
     interface Saving {
-        /** @param identity of the request and its copies, or null if it has no key */
-        List<Tag> run(@Nullable String identity) throws IOException;
+        /** @param identity gives the text for the request's idempotency record, or null if it has no key */
+        Commit run(Function<EntryPlaces, @Nullable String> identity) throws IOException;
     }
 
     public interface Serving {
@@ -67,12 +77,7 @@ public final class RepeatedWrites {
     private final KeptIdempotencyRecords idempotencyRecords;
     private final EarlierIdempotencyRecords earlier;
     private final EarlierAttempts earlierAttempts;
-
-    /** How many requests that are being served have each hash of a key. */
-    private final Map<String, Integer> uses = new ConcurrentHashMap<>();
-
-    /** The keys that were surely new as their only request began. A long upload may outlast its mark. */
-    private final Set<String> newAtStart = ConcurrentHashMap.newKeySet();
+    private final KeyUses uses = new KeyUses();
 
     /** The disk that this process's last run had too, if any. Its window is older than this run. */
     private final @Nullable String inheritedDiskId;
@@ -95,7 +100,7 @@ public final class RepeatedWrites {
     }
 
     /** An empty one is none, or else all who send such a one would share it. */
-    public static @Nullable String keyOf(Request request) {
+    static @Nullable String keyOf(Request request) {
         return request.header(KEY_HEADER) instanceof String key && !key.isBlank() ? key : null;
     }
 
@@ -103,32 +108,38 @@ public final class RepeatedWrites {
      * Serves any request. A copy may be refused before its edits are known, for its token or for a stalled body. If its
      * key has been seen, such a refusal vouches for no time at all.
      */
-    public Response attend(@Nullable String key, Serving serving) throws IOException {
-        if (key == null) {
+    public Response attend(Request request, Serving serving) throws IOException {
+        if (!(keyOf(request) instanceof String key)) {
             return serving.run();
         }
-        String keyHash = RequestIdentity.hashOfKey(key);
-        uses.merge(keyHash, 1, Integer::sum);
-        newAtStart.remove(keyHash);
-        try {
-            return serving.run();
-        } catch (Problem refusal) {
-            throw withReach(refusal, keyHash);
-        } catch (LimitExceededException exceeded) {
-            throw withReach(Problem.over(exceeded.limit()), keyHash);
-        } finally {
-            newAtStart.remove(keyHash);
-            uses.computeIfPresent(keyHash, (_, count) -> count == 1 ? null : count - 1);
+        try (Use use = uses.begin(RequestIdentity.hashOfKey(key), request)) {
+            try {
+                return serving.run();
+            } catch (Problem refusal) {
+                throw withReach(refusal, use);
+            } catch (LimitExceededException exceeded) {
+                throw withReach(Problem.over(exceeded.limit()), use);
+            }
         }
+    }
+
+    /** For a request that is being served, once its token has been accepted. Others' keys then mean nothing for it. */
+    public void noteCaller(Call call) {
+        if (uses.find(call.request()) instanceof Use use) {
+            uses.noteOwner(use, ownerOf(call));
+        }
+    }
+
+    private static String ownerOf(Call call) {
+        return RequestIdentity.ownerFor(call.authorisation().caller().user());
     }
 
     /** For an upload that is being served, before its body is read. */
     void checkMarkEarly(Request request) {
-        if (keyOf(request) instanceof String key && request.header(KeyMark.HEADER) instanceof String mark) {
-            String keyHash = RequestIdentity.hashOfKey(key);
-            newAtStart.add(keyHash);
-            if (hasBeenSeen(keyHash) || !hasAllKeysSince(KeyMark.parse(mark))) {
-                newAtStart.remove(keyHash);
+        if (uses.find(request) instanceof Use use && request.header(KeyMark.HEADER) instanceof String mark) {
+            use.isNew = true;
+            if (hasBeenSeen(use) || !hasAllKeysSince(KeyMark.parse(mark))) {
+                use.isNew = false;
             }
         }
     }
@@ -142,21 +153,44 @@ public final class RepeatedWrites {
         return new KeyMark(replica.diskId(), idempotencyRecords.newest());
     }
 
-    /** @param mark from before the key was first sent */
-    public Fate fateOf(String key, KeyMark mark) {
+    /**
+     * For one of the caller's own keys.
+     *
+     * @param mark from before the key was first sent
+     */
+    public Fate fateOf(String key, KeyMark mark, Call call) {
         String keyHash = RequestIdentity.hashOfKey(key);
-        if (uses.containsKey(keyHash)) {
+        String owner = ownerOf(call);
+        if (uses.of(keyHash, owner).findAny().isPresent()) {
             return new Fate.UnderWay();
         }
-        List<IdempotencyRecord> attempts = recordsUnder(keyHash);
+        List<IdempotencyRecord> attempts = recordsUnder(keyHash).stream()
+                .filter(attempt -> mayBeOf(owner, attempt))
+                .filter(attempt -> isInFull(attempt)
+                        || earlier.writtenBy(attempt)
+                                .map(written -> written.owner().equals(owner))
+                                .orElse(true))
+                .toList();
         try {
-            if (!attempts.isEmpty() && savedAmong(attempts) instanceof List<Tag> tags) {
-                return new Fate.Saved(tags);
+            if (!attempts.isEmpty() && savedAmong(attempts) instanceof EarlierAttempts.Saved(var attempt, var tags)) {
+                Optional<EntryPlaces> entries = isInFull(attempt)
+                        ? Optional.of(RequestIdentity.entriesIn(attempt.key()))
+                        : earlier.writtenBy(attempt).map(EarlierIdempotencyRecords.Written::entries);
+                return entries.isPresent() ? new Fate.Saved(entries.get().ownTags(tags)) : new Fate.Unknown();
             }
         } catch (Problem _) {
             return new Fate.Unknown();
         }
         return hasAllKeysSince(mark) ? new Fate.Unsaved() : new Fate.Unknown();
+    }
+
+    private static boolean isInFull(IdempotencyRecord attempt) {
+        return RequestIdentity.ownerIn(attempt.key()) != null;
+    }
+
+    /** @param owner null for anybody */
+    private static boolean mayBeOf(@Nullable String owner, IdempotencyRecord attempt) {
+        return owner == null || !isInFull(attempt) || owner.equals(RequestIdentity.ownerIn(attempt.key()));
     }
 
     private boolean hasAllKeysSince(KeyMark mark) {
@@ -171,18 +205,20 @@ public final class RepeatedWrites {
 
     /** For a request that is being served: whether another may have had its key. */
     boolean mayBeCopy(Request request) {
-        return keyOf(request) instanceof String key
-                && (hasBeenSeen(RequestIdentity.hashOfKey(key))
-                        || replica.retryWindow().isPresent());
+        return uses.find(request) instanceof Use use
+                && (hasBeenSeen(use) || replica.retryWindow().isPresent());
     }
 
-    /** @param edits not empty */
+    /**
+     * Returns the tags of the request's own edits.
+     *
+     * @param edits not empty
+     */
     List<Tag> saveOnce(Call call, List<Edit> edits, Saving saving) throws IOException {
-        String key = keyOf(call.request());
-        if (key == null) {
-            return saving.run(null);
+        if (!(uses.find(call.request()) instanceof Use use)) {
+            return saving.run(_ -> null).ownTags();
         }
-        String keyHash = RequestIdentity.hashOfKey(key);
+        String keyHash = use.keyHash;
         String identity = RequestIdentity.byMeaning(keyHash, edits);
         var over = new CompletableFuture<Boolean>();
         while (underWay.putIfAbsent(identity, over) instanceof CompletableFuture<Boolean> twin) {
@@ -194,29 +230,34 @@ public final class RepeatedWrites {
             List<IdempotencyRecord> underKey = recordsUnder(keyHash);
             List<IdempotencyRecord> attempts = new ArrayList<>(earlier.matching(keyHash, edits, underKey));
             underKey.stream()
-                    .filter(idempotencyRecord -> idempotencyRecord.key().equals(identity))
+                    .filter(idempotencyRecord -> idempotencyRecord.key().startsWith(identity))
                     .forEach(attempts::add);
-            if (!attempts.isEmpty() && savedAmong(attempts) instanceof List<Tag> saved) {
-                return saved;
+            if (!attempts.isEmpty() && savedAmong(attempts) instanceof EarlierAttempts.Saved(var attempt, var tags)) {
+                return (isInFull(attempt)
+                                ? RequestIdentity.entriesIn(attempt.key())
+                                : earlier.entriesOf(attempt, edits))
+                        .ownTags(tags);
             }
             if (call.request().header(KeyMark.HEADER) instanceof String mark) {
-                requireNewSince(KeyMark.parse(mark), keyHash);
+                requireNewSince(KeyMark.parse(mark), use);
             } else {
                 window.ifPresent(open -> requireNewKey(call, open));
             }
-            List<Tag> tags = saving.run(identity);
-            if (!tags.isEmpty()) {
-                idempotencyRecords.add(IdempotencyRecord.of(identity, tags));
+            String owner = ownerOf(call);
+            Commit commit = saving.run(entries -> RequestIdentity.inFull(identity, owner, entries));
+            if (!commit.tags().isEmpty()) {
+                idempotencyRecords.add(
+                        IdempotencyRecord.of(RequestIdentity.inFull(identity, owner, commit.entries()), commit.tags()));
             }
-            return tags;
+            return commit.ownTags();
         } finally {
             underWay.remove(identity);
             over.complete(true);
         }
     }
 
-    private void requireNewSince(KeyMark mark, String keyHash) {
-        if (!newAtStart.contains(keyHash) && !hasAllKeysSince(mark)) {
+    private void requireNewSince(KeyMark mark, Use use) {
+        if (!use.isNew && !hasAllKeysSince(mark)) {
             throw Problem.unavailable("Nothing was saved now, because this replica lacks some of the keys since that "
                     + KeyMark.HEADER + ", and cannot tell whether the request was saved before.");
         }
@@ -237,7 +278,7 @@ public final class RepeatedWrites {
         }
     }
 
-    private @Nullable List<Tag> savedAmong(List<IdempotencyRecord> attempts) {
+    private EarlierAttempts.@Nullable Saved savedAmong(List<IdempotencyRecord> attempts) {
         // This comes first, since writes that were missing are logged before it changes.
         boolean mayRegainWrites = replica.mayRegainWrites();
         ClockMap logged = replica.storage().log().extent().newest();
@@ -245,15 +286,17 @@ public final class RepeatedWrites {
                 attempts, logged.union(replica.storage().store().applied()), mayRegainWrites);
     }
 
-    private boolean hasBeenSeen(String keyHash) {
-        return uses.getOrDefault(keyHash, 0) > 1
-                || idempotencyRecords.has(keyHash)
-                || !replica.returnedIdempotencyRecords().startingWith(keyHash).isEmpty();
+    private boolean hasBeenSeen(Use use) {
+        return use.hasCopy()
+                || Stream.concat(
+                                idempotencyRecords.knownUnder(use.keyHash).stream(),
+                                replica.returnedIdempotencyRecords().startingWith(use.keyHash).stream())
+                        .anyMatch(attempt -> mayBeOf(use.owner, attempt));
     }
 
-    private Problem withReach(Problem refusal, String keyHash) {
+    private Problem withReach(Problem refusal, Use use) {
         // A request that has come as far as the window is known not to be the copy of one that this disk has saved.
-        boolean vouches = !hasBeenSeen(keyHash) || refusal.headers().containsKey(DiskIdHeader.NAME);
+        boolean vouches = !hasBeenSeen(use) || refusal.headers().containsKey(DiskIdHeader.NAME);
         Problem told = vouches || refusal.status() < 500
                 ? refusal
                 : new Problem(

@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Op;
@@ -34,6 +34,9 @@ public final class RuledWrites {
 
     private static final int LIGHT_BYTES = 32 << 10;
 
+    /** @param outcome if it is saved, its tags include those of the entries */
+    public record Result(WriteOutcome outcome, EntryPlaces entries) {}
+
     private static final class TooHeavy extends RuntimeException {
         private static final long serialVersionUID = 1;
 
@@ -54,14 +57,15 @@ public final class RuledWrites {
         this.scheduler = scheduler;
     }
 
-    /** As {@link BlockingReplica#write}, except that the tags include those of the history: see {@link #ownTags}. */
-    public WriteOutcome write(List<Edit> edits, @Nullable String identity, Call call) throws IOException {
+    /** As {@link BlockingReplica#write}. */
+    public Result write(List<Edit> edits, Function<EntryPlaces, @Nullable String> identity, Call call)
+            throws IOException {
         Map<String, CollectionRules> rules = directory.all();
         // A salvaged line copies a write that was checked when it was made.
         if (rules.isEmpty()
                 || edits.getFirst().salvaged() != null
                 || edits.stream().noneMatch(edit -> rules.containsKey(edit.key().collection()))) {
-            return replica.write(edits, identity);
+            return new Result(replica.write(edits, identity.apply(EntryPlaces.NONE)), EntryPlaces.NONE);
         }
         edits.forEach(edit -> requireCheckable(edit, rules.get(edit.key().collection()), call));
         Set<Key> checked = edits.stream()
@@ -71,33 +75,10 @@ public final class RuledWrites {
         try (var _ = turns.await(checked)) {
             return writeWithHistory(checked.isEmpty() ? edits : admit(edits, rules, call), rules, identity);
         } catch (RuleCheck.UnmetCondition unmet) {
-            return new WriteOutcome.PreconditionFailed(unmet.index);
+            return new Result(new WriteOutcome.PreconditionFailed(unmet.index), EntryPlaces.NONE);
         } catch (WrongTypeException | TooMuchToReplaceException refusal) {
-            return new WriteOutcome.Failed(refusal);
+            return new Result(new WriteOutcome.Failed(refusal), EntryPlaces.NONE);
         }
-    }
-
-    /**
-     * The tag of each edit, among all that its request was given now or at an earlier attempt. If the rules have changed since
-     * then, and only some edits had entries, their places are unknown, and each edit gets a tag that is no earlier than its own.
-     */
-    public List<Tag> ownTags(List<Edit> edits, List<Tag> all) {
-        int entries = all.size() - edits.size();
-        if (entries <= 0 || edits.getFirst().salvaged() != null) {
-            return all;
-        }
-        Predicate<Edit> hasEntry =
-                entries == edits.size() ? _ -> true : in(directory.all(), CollectionRules::keepsHistory);
-        if (edits.stream().filter(hasEntry).count() != entries) {
-            return all.subList(entries, all.size());
-        }
-        List<Tag> own = new ArrayList<>(edits.size());
-        int next = 0;
-        for (Edit edit : edits) {
-            next += hasEntry.test(edit) ? 2 : 1;
-            own.add(all.get(next - 1));
-        }
-        return own;
     }
 
     private static Predicate<Edit> in(Map<String, CollectionRules> rules, Predicate<CollectionRules> test) {
@@ -149,8 +130,9 @@ public final class RuledWrites {
         }
     }
 
-    private WriteOutcome writeWithHistory(
-            List<Edit> edits, Map<String, CollectionRules> rules, @Nullable String identity) throws IOException {
+    private Result writeWithHistory(
+            List<Edit> edits, Map<String, CollectionRules> rules, Function<EntryPlaces, @Nullable String> identity)
+            throws IOException {
         Predicate<Edit> hasEntry = in(rules, CollectionRules::keepsHistory);
         List<Edit> all = new ArrayList<>();
         for (Edit edit : edits) {
@@ -159,11 +141,12 @@ public final class RuledWrites {
             }
             all.add(edit);
         }
-        WriteOutcome outcome = replica.write(all, identity);
-        return outcome instanceof WriteOutcome.PreconditionFailed(int index)
-                ? new WriteOutcome.PreconditionFailed((int) all.subList(0, index).stream()
-                        .filter(edit -> !edit.key().collection().equals(Key.HISTORY))
-                        .count())
-                : outcome;
+        var entries = EntryPlaces.of(edits.size(), place -> hasEntry.test(edits.get(place)));
+        WriteOutcome outcome = replica.write(all, identity.apply(entries));
+        return new Result(
+                outcome instanceof WriteOutcome.PreconditionFailed(int index)
+                        ? new WriteOutcome.PreconditionFailed(entries.ownPlace(index))
+                        : outcome,
+                entries);
     }
 }

@@ -95,7 +95,7 @@ class DeliveriesTest {
         kept.add(keyed(1));
         assertTrue(kept.hasAllAfter(beforeAny));
         String mark = kept.newest();
-        for (int tick = 2; kept.has(keyed(1).key()); tick++) {
+        for (int tick = 2; !kept.knownUnder(keyed(1).key()).isEmpty(); tick++) {
             assertTrue(kept.hasAllAfter(mark));
             kept.add(keyed(tick));
         }

@@ -52,7 +52,9 @@ class EarlierAttemptsTest {
 
         disk.lackRoomFor(_ -> false);
         outbox.repair();
-        assertEquals(tags, attempts.savedAmong(idempotencyRecords, ClockMap.EMPTY, false));
+        assertEquals(
+                tags,
+                attempts.savedAmong(idempotencyRecords, ClockMap.EMPTY, false).tags());
     }
 
     private List<Parcel> parcelOf(long tick) {

@@ -1,7 +1,6 @@
 package tideline.server.api.records;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.time.Duration;
 import java.util.List;
@@ -23,7 +22,7 @@ class KeptIdempotencyRecordsTest {
         IdempotencyRecordFile.restore(disk, idempotencyRecords);
         disk.list().forEach(name -> disk.refuseReadsAt(name, 0));
         var kept = new KeptIdempotencyRecords(new IdempotencyRecordFile(disk, _ -> true), 0);
-        assertFalse(kept.has(keyHash));
+        assertEquals(List.of(), kept.knownUnder(keyHash));
 
         disk.stopRefusingReads();
 
