@@ -1,4 +1,12 @@
-import { conflictTags, fieldLosingUnseen, hasNull, showsOnlyPart, wouldReplaceUnseen } from "./conflicts.js";
+import {
+  conflictTags,
+  fieldLosingUnseen,
+  hasNull,
+  hasUnseenChanges,
+  noteAsRead,
+  showsOnlyPart,
+  wouldReplaceUnseen,
+} from "./conflicts.js";
 import { isMissing, isRefusal, NoAnswer, Refused } from "./errors.js";
 import { follow } from "./events.js";
 import { FileField } from "./files.js";
@@ -95,7 +103,9 @@ export class Collection<T extends object = Body> {
       );
       // A proxy that compresses marks it as weak, and it would then match nothing.
       const etag = response.headers.get("ETag")?.replace(/^W\//, "") as string;
-      return { record: { ...(JSON.parse(data) as Stored<T>), etag }, text: data };
+      const record = { ...(JSON.parse(data) as Stored<T>), etag };
+      noteAsRead([record]);
+      return { record, text: data };
     } catch (error) {
       if (error instanceof SyntaxError) throw new NoAnswer(error);
       if (isMissing(error)) return undefined;
@@ -252,15 +262,16 @@ export class Collection<T extends object = Body> {
     for (;;) {
       const { record: now, text = "" } = (await this.#read(record.id, { signal, allowPartial })) ?? {};
       const what = `'${String(field)}' of ${this.name}/${record.id}`;
-      if (!now || wouldReplaceUnseen(record, now, field)) {
-        throw new Refused(412, `Nothing was saved, because ${what} has changed. Read it, and decide again.`);
-      }
+      const changed = () =>
+        new Refused(412, `Nothing was saved, because ${what} has changed. Read it, and decide again.`);
+      if (!now || wouldReplaceUnseen(record, now, field)) throw changed();
       if (showsOnlyPart(record, now, field)) {
         throw new Refused(
           412,
           `Nothing was saved, because a query showed only part of ${what}. Read it whole, and decide again.`,
         );
       }
+      if (hasUnseenChanges(record, now, field)) throw changed();
       requireUnrounded(value, text);
       const nulls = value === null && hasNull(now, field) ? [String(field)] : undefined;
       try {
@@ -278,7 +289,9 @@ export class Collection<T extends object = Body> {
     const text = queryAsJson(body);
     const params = { query: ranging(options) };
     const call = this.#http.POST("/v1/query", { params, body, bodySerializer: () => text, signal });
-    return (await answerTo(call, signal)).data;
+    const { data } = await answerTo(call, signal);
+    if ("records" in data) noteAsRead(data.records);
+    return data;
   }
 
   async *#follow<Result>(
@@ -289,8 +302,11 @@ export class Collection<T extends object = Body> {
     const wait = ranging(options, "onDisconnect");
     const open = (lastEventId: string | undefined, signal: AbortSignal) =>
       this.#openStream({ path: "/v1/query/live", query: { q, ...waitingToOpen(wait, lastEventId) } }, signal);
-    for await (const { data } of follow(open, LIVE_SILENCE_MILLIS, options, LIVE_OPENING_MILLIS))
-      yield JSON.parse(data);
+    for await (const { data } of follow(open, LIVE_SILENCE_MILLIS, options, LIVE_OPENING_MILLIS)) {
+      const result = JSON.parse(data) as { records?: unknown[] };
+      noteAsRead(result.records);
+      yield result as Result;
+    }
   }
 
   async #changeIndex(

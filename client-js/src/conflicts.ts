@@ -25,6 +25,34 @@ export const conflictTags = <T>(record: Stored<T>, field: keyof T): Tag[] =>
 export const hasNull = <T>(record: Stored<T>, field: keyof T): boolean =>
   own(record.body, field) === null || (own(record.conflicts, field) ?? []).some(({ value }) => value === null);
 
+/** By a record's `conflicts`: the `totalsOf` each field that had conflicts, before a form could edit them in place. */
+const totalsAsRead = new WeakMap<object, Map<PropertyKey, Set<string>>>();
+
+/** For whatever a replica has just sent. Anything but a record with conflicts is passed over. */
+export function noteAsRead(records: unknown[] = []) {
+  for (const record of records as Partial<Stored<Record<string, unknown>>>[]) {
+    const fields = Object.keys(record.conflicts ?? {});
+    if (!fields.length || !record.body) continue;
+    const whole = record as Stored<Record<string, unknown>>;
+    totalsAsRead.set(whole.conflicts, new Map(fields.map((field) => [field, totalsOf(whole, field)])));
+  }
+}
+
+/** Those of a field's values that may be counters or sets, each with its tag, as JSON. */
+function totalsOf<T>(record: Stored<T>, field: keyof T): Set<string> {
+  const values = [{ tag: "shown", value: own(record.body, field) }, ...(own(record.conflicts, field) ?? [])];
+  const totals = values.filter(({ value }) => typeof value === "number" || Array.isArray(value));
+  return new Set(totals.map(({ tag, value }) => JSON.stringify([tag, value])));
+}
+
+/** A counter or a set goes by the tag of its newest change, so an older one that arrives late alters only its value. */
+export function hasUnseenChanges<T>(seen: Stored<T>, now: Stored<T>, field: keyof T): boolean {
+  if (!own(seen.conflicts, field) || ("etag" in seen && "etag" in now && seen.etag && seen.etag === now.etag))
+    return false;
+  const known = totalsAsRead.get(seen.conflicts)?.get(field) ?? totalsOf(seen, field);
+  return [...totalsOf(now, field)].some((total) => !known.has(total));
+}
+
 /** A write replaces the value that its field shows when it is saved. A removal, or `latest`, takes the conflicting ones too. */
 export function wouldReplaceUnseen<T>(seen: Stored<T>, now: Stored<T>, field: keyof T): boolean {
   const known = conflictTags(seen, field);

@@ -1,4 +1,5 @@
 import createClient, { type Client, createQuerySerializer } from "openapi-fetch";
+import { noteAsRead } from "./conflicts.js";
 import { failureOfFetch, NoAnswer, Refused } from "./errors.js";
 import type { paths } from "./schema.js";
 import type { PartialOptions, RangeOptions, ReadOptions, State } from "./types.js";
@@ -119,6 +120,7 @@ export async function* paged<T>(
 ): AsyncGenerator<T, void> {
   do {
     const { data } = await page(after);
+    noteAsRead(data.records);
     yield* data.records;
     after = data.next ?? undefined;
   } while (after !== undefined);

@@ -319,6 +319,32 @@ test("resolving replaces no member that a query left out", async () => {
   assert.equal((await resolveAgainst(disputed({ km: 1 }, { km: 2 }))).tag, "a:1:2");
 });
 
+test("resolving replaces no change to a counter or a set that came late, under the same tag", async () => {
+  const disputed = (shown: unknown, other: unknown) => ({
+    id: "S1",
+    tag: "a:1:1",
+    body: { left: shown },
+    winners: { left: { tag: "a:1:1" } },
+    conflicts: { left: [{ value: other, tag: "b:1:1" }] },
+  });
+  const resolveAgainst = async (first: object, later: object) => {
+    const fetch = async ({ method, url }: Request) => {
+      const answer = url.includes("/query") ? { records: [first] } : method === "GET" ? later : { tags: ["a:1:2"] };
+      return Response.json(answer, { headers: { "Tideline-State": "current", ETag: "e" } });
+    };
+    const stock = new Tideline({ url: "http://replica", fetch }).collection<{ left: unknown }>("stock");
+    const seen = (await stock.query({})).records[0]!;
+    if (Array.isArray(seen.body.left)) seen.body.left[0] = "edited in place";
+    return stock.resolve(seen, "left", seen.body.left);
+  };
+
+  const refusal = { status: 412 };
+  await assert.rejects(resolveAgainst(disputed(100, 90), disputed(70, 90)), refusal);
+  await assert.rejects(resolveAgainst(disputed(null, 40), disputed(null, 10)), refusal);
+  await assert.rejects(resolveAgainst(disputed(["bolt"], 1), disputed(["unsafe"], 1)), refusal);
+  assert.equal((await resolveAgainst(disputed(["bolt"], 1), disputed(["bolt"], 1))).tag, "a:1:2");
+});
+
 test("no part of a backup that a proxy has ended properly passes for the whole", async () => {
   const empty = "\0\0\0\0sum.";
   const backup = `tideline backup\n\0\0\0\x02sum.\x03h\0\0\0\x08sum.${empty.repeat(3)}`;

@@ -215,15 +215,15 @@ public final class Records<T> {
         while (true) {
             Stored<Json> now = reads.get(collection, seen.id())
                     .filter(record -> showsTheSame(seen, record, field))
-                    .orElseThrow(() -> new Refused(
-                            412,
-                            "Nothing was saved, because '%s' of %s/%s has changed. Read it, and decide again."
-                                    .formatted(field, collection, seen.id())));
+                    .orElseThrow(() -> changed(seen, field));
             if (seen.etag() == null && showsOnlyPart(seen, now, field)) {
                 throw new Refused(
                         412,
                         "Nothing was saved, because a query showed only part of '%s' of %s/%s. Read it whole, and decide again."
                                 .formatted(field, collection, seen.id()));
+            }
+            if (hasUnseenChanges(seen, now, field)) {
+                throw changed(seen, field);
             }
             boolean keepsNull = Json.of(value).equals(NULL) && hasNull(now, field);
             Optional<Tag> saved = attempt(
@@ -232,6 +232,31 @@ public final class Records<T> {
                 return saved.get();
             }
         }
+    }
+
+    private Refused changed(Stored<T> seen, String field) {
+        return new Refused(
+                412,
+                "Nothing was saved, because '%s' of %s/%s has changed. Read it, and decide again."
+                        .formatted(field, collection, seen.id()));
+    }
+
+    /** A counter or a set goes by the tag of its newest change, so an older one that arrives late alters only its value. */
+    private boolean hasUnseenChanges(Stored<T> seen, Stored<Json> now, String field) {
+        if (seen.etag() != null && seen.etag().equals(now.etag())) {
+            return false;
+        }
+        Json shown = now.body().members().get(field);
+        List<Json> known = conflictingValues(seen, field);
+        return (mayBeTotal(shown)
+                        && !Objects.equals(shown, seen.bodyAsRead().members().get(field)))
+                || conflictingValues(now, field).stream()
+                        .anyMatch(value -> mayBeTotal(value) && !known.contains(value));
+    }
+
+    /** Whether it is a number or an array. */
+    private static boolean mayBeTotal(@Nullable Json value) {
+        return value != null && "-0123456789[".indexOf(value.toString().charAt(0)) >= 0;
     }
 
     /** A removal takes a field's conflicting values too. */

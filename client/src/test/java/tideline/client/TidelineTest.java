@@ -146,6 +146,22 @@ class TidelineTest {
     }
 
     @Test
+    void resolvingReplacesNoChangeToACounterOrASetThatCameLateUnderTheSameTag() {
+        String record = """
+                {"id":"S1","body":{"left":%s},"tag":"a:1:2","winners":{"left":{"tag":"a:1:2","written_at_millis":1}},
+                 "conflicts":{"left":[{"value":%s,"tag":"b:2:9"}]}}""";
+        Records<Json> stock = replica.client.records("stock", Json.class);
+        for (String later : List.of(record.formatted(70, "[1]"), record.formatted(100, "[1,2]"))) {
+            replica.answers(200, record.formatted(100, "[1]"));
+            replica.answers(200, later);
+            Stored<Json> seen = stock.get("S1").orElseThrow();
+
+            assertTrue(assertThrows(Refused.class, () -> stock.resolve(seen, "left", 1))
+                    .isPreconditionFailure());
+        }
+    }
+
+    @Test
     void resolvingReplacesNoValueThatWonSinceTheRecordWasListed() {
         replica.answers(200, "{\"records\":[" + disputed(2, "a:1:2") + "]}");
         replica.answers(200, disputed(2, "a:1:2"));
