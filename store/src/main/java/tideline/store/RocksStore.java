@@ -48,6 +48,7 @@ import tideline.store.memtable.LiveValueCache;
 import tideline.store.memtable.MemtableBudget;
 import tideline.store.memtable.MemtableSet;
 import tideline.store.memtable.ParallelBlockSorter;
+import tideline.store.memtable.PartSearch;
 import tideline.store.memtable.ReclaimProgress;
 import tideline.store.memtable.StoreChanges;
 import tideline.store.memtable.StoreDraft;
@@ -93,6 +94,7 @@ public final class RocksStore implements Store {
     private final OverflowCompactor overflows;
     private final TombstoneSweeper sweeper;
     private final DeletionCompactor deletionCompactor;
+    private final @Nullable PartSearch partSearch;
     private final Path preparedFolder;
     private final Queue<SnapshotScanner> scanners = new ConcurrentLinkedQueue<>();
     private volatile @Nullable SnapshotStager installer;
@@ -121,6 +123,7 @@ public final class RocksStore implements Store {
         this.overflows = new OverflowCompactor(memtables, deletionCompactor, host);
         this.sweeper = new TombstoneSweeper(memtables, lineage, overflows, deletionCompactor, host);
         this.flusher = new BackgroundTask(host, "store-flush", this::flushInBackground);
+        this.partSearch = updatedFields().isComplete() ? null : new PartSearch(memtables, host);
         deletionCompactor.planOutsideScope();
     }
 
@@ -412,6 +415,13 @@ public final class RocksStore implements Store {
         deletionCompactor.runPlanned();
     }
 
+    /** Blocks until {@link #updatedFields} is complete, which otherwise comes about in the background. */
+    public void completeUpdatedFields() {
+        if (partSearch != null) {
+            partSearch.search();
+        }
+    }
+
     /** Keeps snapshots prepared from now on, in the background. Call it once, before anything is applied. */
     public void prepareSnapshots(PreparationPolicy policy) {
         preparation = new PreparationTask(preparedFolder, lineage, memtables, policy, host, host.wallMillis()).start();
@@ -449,6 +459,9 @@ public final class RocksStore implements Store {
         }
         if (preparation instanceof PreparationTask started) {
             started.close();
+        }
+        if (partSearch != null) {
+            partSearch.close();
         }
         flusher.close();
         sweeper.close();

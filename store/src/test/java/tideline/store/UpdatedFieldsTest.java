@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tideline.base.bytes.ByteWriter;
 import tideline.clock.ClockMap;
 import tideline.record.Edit;
 import tideline.record.Field;
@@ -18,6 +19,12 @@ import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.record.update.Operators;
 import tideline.store.api.Draft;
+import tideline.store.api.SnapshotChunk;
+import tideline.store.api.SnapshotInstaller;
+import tideline.store.api.View;
+import tideline.store.rocks.RocksDatabase;
+import tideline.store.rocks.StagedFiles;
+import tideline.store.work.SystemHost;
 
 /** A write that sets a counter reads its record only if the store's filter says that it may have one. */
 class UpdatedFieldsTest {
@@ -43,6 +50,53 @@ class UpdatedFieldsTest {
             train.receive(depot.write(List.of(patch(Merge.KEEP, Operators.increment("n", 4))), 3_000), depot.lineage);
 
             assertEquals(List.of(Field.of("n", "104")), bodyAt(train));
+        }
+    }
+
+    @Test
+    void aResetCancelsIncrementsThatCameInASnapshotWhichARestartInterrupted() {
+        try (var depot = open("depot");
+                var train = open("train")) {
+            depot.write(List.of(patch(Merge.KEEP, Operators.increment("n", 40))), 1_000);
+            List<SnapshotChunk> chunks = depot.snapshot(ClockMap.EMPTY, new byte[0]);
+            try (SnapshotInstaller installer = train.store.stageSnapshot()) {
+                installer.begin(depot.store.applied());
+                TestReplica.stage(chunks, installer);
+            }
+            train.crash();
+            try (SnapshotInstaller installer = train.store.stageSnapshot()) {
+                installer.begin(depot.store.applied());
+                TestReplica.stage(chunks, installer);
+                installer.install(depot.store.applied());
+            }
+            train.write(List.of(patch(Merge.KEEP, Field.of("n", "100"))), 2_000);
+
+            assertEquals(List.of(Field.of("n", "100")), bodyAt(train));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,0", "true,0", "true,30000"})
+    void aFilterThatAnEarlierReleaseSavedIsNotTrustedUntilTheRowsAreSearched(boolean isSearched, int otherFields) {
+        try (var depot = open("depot")) {
+            depot.write(List.of(patch(Merge.KEEP, Operators.increment("n", 40))), 1_000);
+            depot.write(
+                    IntStream.range(0, otherFields)
+                            .mapToObj(i -> patch(Merge.KEEP, Field.of("other" + i, "1")))
+                            .toList(),
+                    1_000);
+            depot.store.flush();
+            reopenWithEmptyFilterOfEarlierRelease(depot);
+            if (isSearched) {
+                depot.store.completeUpdatedFields();
+            } else {
+                depot.store.reclaim(depot.store.applied());
+            }
+            depot.crash();
+            depot.write(List.of(patch(Merge.KEEP, Field.of("n", "100"))), 2_000);
+
+            assertEquals(Field.of("n", "100"), bodyAt(depot).getFirst());
+            assertEquals(!isSearched, depot.store.updatedFields().mayHave("another collection"));
         }
     }
 
@@ -74,6 +128,20 @@ class UpdatedFieldsTest {
                 assertEquals(List.of(Field.of("n", "114")), bodyAt(depot));
             });
         }
+    }
+
+    private static void reopenWithEmptyFilterOfEarlierRelease(TestReplica replica) {
+        ByteWriter label = new ByteWriter().oneByte(2);
+        replica.store.applied().writeTo(label);
+        try (View view = replica.store.view()) {
+            label.fixedLong(view.highestStamp());
+        }
+        replica.store.close();
+        try (RocksDatabase database = RocksDatabase.open(replica.folder, new SystemHost());
+                StagedFiles nothing = database.stage()) {
+            database.ingest(nothing, label.toBytes());
+        }
+        replica.store = RocksStore.open(replica.folder, replica.lineage);
     }
 
     private TestReplica open(String name) {

@@ -16,6 +16,8 @@ public final class UpdatedFields {
     /** Never changed, but replaced. */
     private volatile BitSet bits = new BitSet();
 
+    private volatile boolean isComplete = true;
+
     /** One that always says yes, against which a store's own can be checked. */
     public static UpdatedFields all() {
         var full = new UpdatedFields();
@@ -32,6 +34,16 @@ public final class UpdatedFields {
         return bits.toByteArray();
     }
 
+    /** Whether it has heard of all the store's parts. While it has not, it says yes to everything. */
+    public boolean isComplete() {
+        return isComplete;
+    }
+
+    public void setComplete(boolean hasHeardOfAll) {
+        isComplete = hasHeardOfAll;
+    }
+
+    /** Whether it has heard of no part. */
     public boolean isEmpty() {
         return bits.isEmpty();
     }
@@ -51,11 +63,11 @@ public final class UpdatedFields {
     }
 
     public boolean mayHave(String collection) {
-        return bits.get(bitOf(~collection.hashCode()));
+        return !isComplete || bits.get(bitOf(~collection.hashCode()));
     }
 
     public boolean mayHaveField(String field) {
-        return bits.get(bitOf(field.hashCode()));
+        return !isComplete || bits.get(bitOf(field.hashCode()));
     }
 
     /** Whether a write may have parts to cancel. Any parts of its own must have been noted. */

@@ -31,6 +31,9 @@ public record AppliedMaps(ClockMap map, long highestStamp, ReclaimProgress recla
     /** And this from its first counter or set on. The label then ends with the store's {@link UpdatedFields}. */
     private static final int FORMAT_WITH_UPDATES = 5;
 
+    /** Follows a label of any format if its filter is complete. Release 0.5.0 ignores it, and could save a filter that was not. */
+    private static final int FILTER_IS_COMPLETE = 1;
+
     static boolean allowsOverflows(byte @Nullable [] label) {
         return label != null && label[0] >= FORMAT_WITH_OVERFLOWS;
     }
@@ -58,10 +61,13 @@ public record AppliedMaps(ClockMap map, long highestStamp, ReclaimProgress recla
         if (format >= FORMAT_WITH_UPDATES) {
             updated.restore(in.sized());
         }
+        updated.setComplete(in.remaining() > 0 && in.oneByte() == FILTER_IS_COMPLETE);
         return maps;
     }
 
     byte[] toLabel(boolean hasOverflows, UpdatedFields updated) {
+        // Asked first, since the filter may be completed meanwhile.
+        boolean isComplete = updated.isComplete();
         boolean reclaims = !reclaimProgress.map().isEmpty();
         int ofFullStore = reclaims ? FORMAT_WITH_RECLAMATION : hasOverflows ? FORMAT_WITH_OVERFLOWS : FORMAT;
         int format = !updated.isEmpty() ? FORMAT_WITH_UPDATES : scope.isAll() ? ofFullStore : FORMAT_WITH_SCOPE;
@@ -76,6 +82,9 @@ public record AppliedMaps(ClockMap map, long highestStamp, ReclaimProgress recla
         }
         if (format >= FORMAT_WITH_UPDATES) {
             out.sized(updated.toBytes());
+        }
+        if (isComplete) {
+            out.oneByte(FILTER_IS_COMPLETE);
         }
         return out.toBytes();
     }

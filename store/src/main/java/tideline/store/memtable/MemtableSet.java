@@ -82,7 +82,7 @@ public final class MemtableSet implements AutoCloseable {
         this.schedule = new FlushSchedule(budget, spiller, host);
         DiskView disk = database.diskView();
         try {
-            contents = StoreState.of(disk, updatedFields);
+            contents = StoreState.of(disk, AppliedMaps.fromLabel(disk.label(), updatedFields));
             hasOverflows = AppliedMaps.allowsOverflows(disk.label());
         } catch (RuntimeException e) {
             disk.release();
@@ -309,7 +309,7 @@ public final class MemtableSet implements AutoCloseable {
                     .toList();
             try (StagedFiles deletions = database.stage()) {
                 deletions.write(out -> dropped.forEach(out::deleteAllIn));
-                ingest(deletions, applied.with(scope), (_, rows) -> StoreState.of(rows, updatedFields));
+                ingest(deletions, applied.with(scope), (_, rows) -> StoreState.of(rows, applied.with(scope)));
             }
         });
     }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tideline.record.update.UpdatedFields;
 import tideline.store.rocks.DiskView;
 import tideline.store.rocks.RunFile;
 import tideline.store.row.SortedRun;
@@ -39,8 +38,7 @@ public record StoreState(Disk disk, Layers flushing, Layers fresh, AppliedMaps a
         }
     }
 
-    static StoreState of(DiskView rows, UpdatedFields updated) {
-        AppliedMaps flushed = AppliedMaps.fromLabel(rows.label(), updated);
+    static StoreState of(DiskView rows, AppliedMaps flushed) {
         return new StoreState(new Disk(rows, flushed, 0), Layers.NONE, Layers.NONE, flushed, 0);
     }
 

@@ -1,6 +1,5 @@
 package tideline.store.snapshot.install;
 
-import java.util.List;
 import java.util.function.Supplier;
 import tideline.clock.CachedCausalContext;
 import tideline.clock.CausalContext;
@@ -13,7 +12,6 @@ import tideline.store.rocks.StagedFiles;
 import tideline.store.row.RowCursor;
 import tideline.store.row.ScopedRows;
 import tideline.store.row.StoreListener;
-import tideline.store.row.StoreListener.StagedRows;
 
 /**
  * The way by which a snapshot's rows become staged files. From any thread.
@@ -35,13 +33,14 @@ record StagedTables(
 
     /** @param name stands for these rows and no others */
     void write(String name, Supplier<RowCursor> received) {
-        Supplier<RowCursor> rows = () -> ScopedRows.of(received.get(), scope);
-        boolean wasCached = staging.writeCached(
-                "%s-%x-%x".formatted(name, held.hashCode(), scope.hashCode()),
-                () -> new ObservedCursor(users.check(rows.get()), listener.stageFile()));
-        List<StagedRows> watchers = wasCached ? listener.stageFile() : List.of();
-        if (!watchers.isEmpty()) {
-            new ObservedCursor(rows.get(), watchers).showAll();
+        Supplier<ObservedCursor> observed =
+                () -> new ObservedCursor(users.check(ScopedRows.of(received.get(), scope)), listener.stageFile());
+        boolean wasCached =
+                staging.writeCached("%s-%x-%x".formatted(name, held.hashCode(), scope.hashCode()), observed::get);
+        if (wasCached) {
+            // Reading the pages is also how the store hears of their counters and sets, which a restart has made it
+            // forget.
+            observed.get().showAll();
         }
     }
 
