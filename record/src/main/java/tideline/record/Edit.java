@@ -13,6 +13,7 @@ import tideline.clock.Tag;
  * @param salvaged null unless it is the copy of a stranded write
  * @param author the user who asks, or null for an anonymous token
  * @param replaces unless it is null, the only writes whose values a {@code keep} edit replaces or removes
+ * @param sparedParts the names of the parts of counters and sets that a put leaves, which its replica works out
  */
 public record Edit(
         Op op,
@@ -23,7 +24,8 @@ public record Edit(
         Precondition precondition,
         @Nullable Salvaged salvaged,
         @Nullable String author,
-        @Nullable Set<Tag> replaces) {
+        @Nullable Set<Tag> replaces,
+        Set<String> sparedParts) {
     public Edit(
             Op op,
             Merge merge,
@@ -32,7 +34,7 @@ public record Edit(
             List<Tag> resolves,
             Precondition precondition,
             @Nullable Salvaged salvaged) {
-        this(op, merge, key, fields, resolves, precondition, salvaged, null, null);
+        this(op, merge, key, fields, resolves, precondition, salvaged, null, null, Set.of());
     }
 
     public Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> resolves, Precondition precondition) {
@@ -48,15 +50,19 @@ public record Edit(
     }
 
     public Edit withAuthor(@Nullable String user) {
-        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, user, replaces);
+        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, user, replaces, sparedParts);
     }
 
     public Edit withFields(List<Field> others) {
-        return new Edit(op, merge, key, others, resolves, precondition, salvaged, author, replaces);
+        return new Edit(op, merge, key, others, resolves, precondition, salvaged, author, replaces, sparedParts);
     }
 
     public Edit replacing(@Nullable Set<Tag> tags) {
-        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, author, tags);
+        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, author, tags, sparedParts);
+    }
+
+    public Edit expanded(List<Field> withParts, Set<String> spared) {
+        return new Edit(op, merge, key, withParts, resolves, precondition, salvaged, author, replaces, spared);
     }
 
     /** Roughly. */

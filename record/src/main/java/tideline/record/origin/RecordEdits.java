@@ -185,6 +185,7 @@ public final class RecordEdits {
         }
         Set<EntrySlice> names = new HashSet<>(List.of(EntrySlice.NONE));
         part.forEach(each -> each.edit().fields().forEach(field -> names.add(EntrySlice.of(field.name()))));
+        part.forEach(each -> each.edit().sparedParts().forEach(name -> names.add(EntrySlice.of(name))));
         return new LiveValueIndex(new UnreadFields(held, names), out.budgetForIndex());
     }
 }

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tideline.clock.ClockMap;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
@@ -92,7 +94,7 @@ class UpdateRulesTest {
     }
 
     @Test
-    void changesThatDoNotSuitAConcurrentValueAreAConflictUntilTheFieldIsSet() {
+    void changesThatDoNotSuitAConcurrentValueAreAConflictUntilItIsResolved() {
         ann.patch(inc(4), add("1"));
         bob.patch(Field.of("n", "\"many\""), Operators.increment("s", 2));
         ann.meet(bob);
@@ -104,8 +106,45 @@ class UpdateRulesTest {
                         .toList());
         assertThrows(WrongTypeException.class, () -> ann.patch(inc(1)));
         assertThrows(WrongTypeException.class, () -> ann.patch(pull("1")));
-        ann.patch(Field.of("n", "4"), Field.of("s", "[1]"));
-        assertEquals(List.of(), ann.state.visible(KEY).conflicts());
+        ann.commit(List.of(resolvingAll(Op.PATCH, Field.of("n", "4"), Field.of("s", "[2]"))));
+        assertEquals("[n=4, s=[2]]", body(ann));
+        assertEquals(List.of(), ann.conflicts());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PATCH,false", "PATCH,true", "PUT,false", "PUT,true"})
+    void aNewValueLeavesTheChangesThatWereAConflictBeneathTheOldOne(Op op, boolean isReadInPasses) {
+        ann.isReadInPasses = isReadInPasses;
+        bob.patch(inc(1_000));
+        bob.patch(Field.tombstone("n"));
+        bob.patch(inc(40), add("7"), Field.of("other", "1"));
+        ann.patch(Field.of("n", "null"), Field.of("s", "null"));
+        ann.meet(bob);
+
+        ann.write(op, Merge.KEEP, Field.of("n", "\"many\""), Field.of("s", "false"));
+        assertEquals(List.of("40", "[7]"), ann.conflicts());
+        assertEquals(op == Op.PUT ? null : "1", ann.get("other"));
+
+        ann.write(op, Merge.KEEP, Field.of("n", "1"), Field.of("s", "[8]"));
+        assertEquals(List.of("41", "[7,8]"), List.of(ann.get("n"), ann.get("s")));
+        ann.write(op, Merge.KEEP, Field.of("n", "1"), Field.of("s", "[8]"));
+        assertEquals(List.of("1", "[8]"), List.of(ann.get("n"), ann.get("s")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PATCH", "PUT"})
+    void settingACounterLeavesTheSetThatIsItsConflictUnlessThatIsResolved(Op op) {
+        ann.patch(inc(4));
+        bob.patch(Operators.add("n", SetElement.of("7")));
+        ann.meet(bob);
+
+        ann.write(op, Merge.KEEP, Field.of("n", "1"));
+        assertEquals("[n=1]", body(ann));
+        assertEquals(List.of("[7]"), ann.conflicts());
+
+        ann.commit(List.of(resolvingAll(op, Field.of("n", "[]"))));
+        assertEquals("[n=[]]", body(ann));
+        assertEquals(List.of(), ann.conflicts());
     }
 
     @Test
@@ -304,6 +343,13 @@ class UpdateRulesTest {
         ann.apply(new Write(new Tag(99, 1), 1, Op.PATCH, Merge.KEEP, KEY, odd, List.of()));
         ann.patch(inc(4));
         assertEquals("[n=4, n\0=1, n\0\0\1=2, s=[]]", body(ann));
+    }
+
+    private Edit resolvingAll(Op op, Field... fields) {
+        List<Tag> tags = ann.state.visible(KEY).conflicts().stream()
+                .map(Merged.Conflict::tag)
+                .toList();
+        return new Edit(op, Merge.KEEP, KEY, List.of(fields), tags);
     }
 
     private static List<Write> increments(UpdatingReplica writer, long amount, int times) {

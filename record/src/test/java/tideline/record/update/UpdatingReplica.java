@@ -71,7 +71,8 @@ final class UpdatingReplica {
     List<Write> commit(List<Edit> asked) {
         List<Edit> edits = new UpdateExpander(world.filter, _ -> isReadInPasses ? LargeRecord.of(state) : state)
                 .expand(asked, next, ++world.nowMillis);
-        List<Write> writes = new WritePreparer(_ -> state).prepare(edits, next, state.highestStamp(), world.nowMillis);
+        List<Write> writes = new WritePreparer(_ -> isReadInPasses ? LargeRecord.of(state) : state)
+                .prepare(edits, next, state.highestStamp(), world.nowMillis);
         next = new Tag(next.clock(), next.tick() + writes.size());
         Blocks.encode(writes, world.lineage)
                 .forEach(block -> Block.parse(block.bytes()).writes().forEach(this::apply));

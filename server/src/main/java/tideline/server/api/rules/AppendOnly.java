@@ -70,7 +70,8 @@ final class AppendOnly {
                 condition,
                 null,
                 edit.author(),
-                edit.replaces());
+                edit.replaces(),
+                Set.of());
     }
 
     /** Whether it removes no field, gives each field a value that it has already, and names one that has a conflict. */
