@@ -1,5 +1,15 @@
 import { button, fill, make, timeOf } from "./dom.js";
-import { dangerOf, describe, describeUse, disputesOf, PARTS, SEVERITIES, valuesOf } from "./line.js";
+import {
+  dangerOf,
+  describe,
+  describeUse,
+  disputesOf,
+  headingOf,
+  PARTS,
+  placeOf,
+  SEVERITIES,
+  valuesOf,
+} from "./line.js";
 import { badgeOf, marksOf } from "./list.js";
 
 /** The job that is selected. Its photos and its history load apart, and outlast the redrawing of the rest. */
@@ -42,27 +52,22 @@ export class JobView {
         "div.heading",
         {},
         badgeOf(job),
-        make(
-          "div",
-          {},
-          make("h2", {}, job.body.title ?? "Untitled"),
-          make("small", {}, `km ${job.body.km ?? "?"}`, marksOf(job)),
-        ),
+        make("div", {}, make("h2", {}, headingOf(job)), make("small", {}, placeOf(job), marksOf(job))),
       ),
       ...disputesOf(job).map((field) => this.#dispute(job, field)),
       ...(disputesOf(job).includes("verdict") ? [] : [this.#verdict(job)]),
       make("div.pair", {}, this.#parts(job, stock), this.#photoCard(job)),
-      card("History", this.#history),
+      card("History", this.#history, make("small", {}, "In the order in which trains received the changes.")),
     ]);
   }
 
   #dispute(job, field) {
-    const choiceOf = ({ value, tag, written_by, written_at_millis }) =>
+    const choiceOf = ({ value, tag, ...write }) =>
       make(
         "button.choice",
         { onclick: () => this.line.settle(job, field, value) },
         field === "photo" ? this.#photo(job, value, tag) : make("b", {}, describe(field, value)),
-        written_at_millis && make("small", {}, `${written_by ?? "somebody"}, ${timeOf(written_at_millis)}`),
+        write.written_at_millis && originOf(write),
       );
     return make(
       "section.card.conflict",
@@ -90,7 +95,7 @@ export class JobView {
       make(
         "div.part",
         {},
-        make("span", {}, make("b", {}, part), stock && make("small", {}, `${stock[part] ?? 0} in stock`)),
+        make("span", {}, make("b", {}, part), stock && make("small", {}, stockOf(stock[part] ?? 0))),
         button("", "−", () => this.line.use(job, part, -1), {
           ariaLabel: `Fewer ${part}`,
           disabled: !(job.body[part] > 0),
@@ -137,6 +142,7 @@ export class JobView {
     if (wanted === this.#historyOf && this.#history.children.length) return;
     this.#historyOf = wanted;
     const note = (text) => [make("li.note", {}, text)];
+    if (!this.#history.children.length) this.#history.append(...note("Asking the train…"));
     const entries = await this.line.history(id).then(
       (writes) => (writes.length ? writes.map(entryOf) : note("Nothing has reached the train yet.")),
       ({ status }) =>
@@ -146,18 +152,20 @@ export class JobView {
   }
 }
 
+/** Crews that are apart can each take the last one. */
+const stockOf = (count) => (count < 0 ? `${-count} more used than were in stock` : `${count} in stock`);
+
 const card = (title, ...content) => make("section.card", { ariaLabel: title }, make("h3", {}, title), ...content);
 
-function entryOf({ op, body = {}, written_by, written_at_millis }) {
+/** A train dates a write when it gets it, which may be hours after a crew made it. */
+const originOf = ({ written_by, written_at_millis }) =>
+  make("small", {}, `${written_by ?? "somebody"}, received ${timeOf(written_at_millis)}`);
+
+function entryOf({ op, body = {}, ...write }) {
   const changes =
     op === "update"
       ? Object.entries(body.$inc ?? {}).map(([part, count]) => describeUse(part, count))
       : Object.entries(body).map(([field, value]) => describe(field, value));
   const what = { put: `Logged: ${describe("verdict", body.verdict)}`, delete: "Deleted" }[op] ?? changes.join(", ");
-  return make(
-    "li",
-    {},
-    make("span", {}, what),
-    make("small", {}, `${written_by ?? "somebody"}, ${timeOf(written_at_millis)}`),
-  );
+  return make("li", {}, make("span", {}, what), originOf(write));
 }

@@ -17,10 +17,24 @@ export const timeOf = (millis) =>
 
 export const counted = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 
-export function complain({ message }) {
-  byId("problem").textContent = message;
+/** A replica's own words are for programmers. */
+const ADVICE = {
+  401: "That token is not valid. It may have expired.",
+  403: "Your token does not allow that.",
+  503: "The train is not ready. Try again in a moment.",
+  NoAnswer: "No train is in range.",
+  NotSent: "No train is in range.",
+  NotStored: "This tablet could not store that. Its storage may be full.",
+};
+
+export const explain = ({ name, status, message }) => ADVICE[status] ?? ADVICE[name] ?? message;
+
+export function complain(error) {
+  byId("problem").textContent = explain(error);
   byId("problem").showPopover();
 }
+
+export const labelOf = (control) => control?.ariaLabel ?? control?.textContent;
 
 let postponed;
 addEventListener("pointerdown", () => (postponed ??= new Map()), true);
@@ -35,6 +49,8 @@ for (const type of ["pointerup", "pointercancel"])
 
 /** Replaces an element's children, but not under a finger, whose tap would then be lost. */
 export function fill(element, childrenOf) {
-  if (postponed) postponed.set(element, childrenOf);
-  else element.replaceChildren(...childrenOf());
+  if (postponed) return void postponed.set(element, childrenOf);
+  const focused = element.contains(document.activeElement) && labelOf(document.activeElement);
+  element.replaceChildren(...childrenOf());
+  [...element.querySelectorAll("button")].find((each) => labelOf(each) === focused)?.focus({ preventScroll: true });
 }

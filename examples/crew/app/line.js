@@ -2,6 +2,9 @@
 
 export const SEVERITIES = { 1: "Note", 2: "Minor", 3: "Plan repair", 4: "Urgent", 5: "Stop trains" };
 export const PARTS = ["bolts", "clips", "pads"];
+export const NOT_A_PICTURE = "That file is not a picture.";
+
+export const isPicture = (file) => file.type.startsWith("image/");
 
 export class Line {
   /** @param name such as `L12`. The ids of its jobs begin with it, so that rights and scopes can select them */
@@ -20,17 +23,24 @@ export class Line {
       yield records[0]?.body ?? {};
   }
 
+  /** The queue may have changes from when this crew worked on another line. */
   async titleOf(id) {
+    if (!id.startsWith(`${this.name}.`)) return `A job on line ${id.slice(1, id.indexOf("."))}`;
     return (await this.jobs.get(id, { allowPartial: true }))?.body.title;
   }
 
-  async log(title, km, severity) {
-    const id = `${this.name}.${crypto.randomUUID()}`;
-    await this.jobs.put(id, { title, km, verdict: { status: "open", severity } });
-    return id;
+  newId() {
+    return `${this.name}.${crypto.randomUUID()}`;
   }
 
-  attach(id, photo, seen) {
+  /** A photo is a second edit, which a flat battery can prevent, so the defect says that one belongs to it. */
+  log(id, title, km, severity, photographed) {
+    const defect = { title, km, verdict: { status: "open", severity } };
+    return this.jobs.put(id, photographed ? { ...defect, photographed } : defect);
+  }
+
+  async attach(id, photo, seen) {
+    if (!isPicture(photo)) throw new Error(NOT_A_PICTURE);
     return this.jobs.file(id, "photo").put(photo, { seen });
   }
 
@@ -72,8 +82,17 @@ export function valuesOf({ body, conflicts, winners }, field) {
     { ...winners?.[field], value: body[field] },
     ...(Object.hasOwn(conflicts, field) ? conflicts[field] : []),
   ];
-  return [...new Map(all.map((each) => [JSON.stringify(each.value), each])).values()];
+  // Two crews agree on "fixed", whatever severity each had on its screen.
+  const meaningOf = ({ value }) => (field === "verdict" ? describe(field, value) : JSON.stringify(value));
+  return [...new Map(all.map((each) => [meaningOf(each), each])).values()];
 }
+
+/** A delete removes only what its author saw, so a crew's change from out of range brings a job back without its title. */
+export const headingOf = ({ body }) => body.title ?? "Deleted at the depot, and changed by a crew";
+
+export const placeOf = ({ body }) => (body.km === undefined ? "See its history" : `km ${body.km}`);
+
+export const lacksItsPhoto = ({ body }) => body.photographed === true && body.photo === undefined;
 
 export const disputesOf = (job) => Object.keys(job.conflicts).filter((field) => valuesOf(job, field).length > 1);
 

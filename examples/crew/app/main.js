@@ -1,10 +1,12 @@
 import { Locked } from "tideline-client";
 import { JobView } from "./detail.js";
-import { byId, complain, make } from "./dom.js";
-import { Line, SEVERITIES } from "./line.js";
+import { byId, complain } from "./dom.js";
+import { Line } from "./line.js";
 import { showList } from "./list.js";
 import { showQueue, showStatus } from "./outbox.js";
-import { askForNewToken, openSession, signOut } from "./session.js";
+import { takeReports } from "./report.js";
+import { askForNewToken, noteUnsent, openSession, signOut } from "./session.js";
+import "./taps.js";
 
 // A locked copy asks for a new token instead.
 addEventListener("unhandledrejection", ({ reason }) => reason instanceof Locked || complain(reason));
@@ -35,29 +37,9 @@ async function follow(stream, onEach) {
 
 byId("line").textContent = `Line ${session.line.slice(1)}`;
 byId("user").textContent = session.user;
-byId("sign-out").onclick = signOut;
+byId("sign-out").onclick = async () => signOut(await tablet.status());
 byId("sync").onclick = () => byId("outbox").showModal();
-byId("log").onclick = () => byId("new-defect").showModal();
-
-const form = byId("new-defect").querySelector("form");
-form.severity.append(
-  ...Object.entries(SEVERITIES).map(([value, name]) =>
-    make("option", { value, defaultSelected: value === "3" }, `${value} · ${name}`),
-  ),
-);
-form.onsubmit = async (event) => {
-  event.preventDefault();
-  const { title, km, severity, photo } = form.elements;
-  const [file] = photo.files;
-  event.submitter.disabled = true;
-  const id = await line
-    .log(title.value, km.valueAsNumber, Number(severity.value))
-    .finally(() => (event.submitter.disabled = false));
-  form.reset();
-  byId("new-defect").close();
-  select(id);
-  if (file) await line.attach(id, file);
-};
+takeReports(line, select);
 
 follow(line.liveJobs(), (records) => draw((jobs = records)));
 follow(line.liveStock(), (counts) => draw((stock = counts)));
@@ -65,6 +47,7 @@ follow(tablet.liveQueue(), (edits) => showQueue(edits, tablet, (id) => line.titl
 follow(tablet.liveStatus(), (status) => {
   showStatus(status);
   view.noteLink(status.state);
+  noteUnsent(status);
   askForNewToken(status);
 });
 draw();

@@ -1,6 +1,6 @@
 // What has yet to be sent, and where it is.
 
-import { button, byId, counted, fill, make, timeOf } from "./dom.js";
+import { button, byId, counted, explain, fill, make, timeOf } from "./dom.js";
 import { describe, describeUse } from "./line.js";
 
 const LINKS = {
@@ -15,13 +15,13 @@ const PLACES = {
   sent: ({ replica }) => `Waiting for ${replica} to answer`,
   saved: ({ replica }) => `Saved on ${replica}, on its way to the depot`,
   uncertain: ({ replica }) => `${replica} may have this, but cannot say. If you send it again, it may count twice.`,
-  refused: ({ refusal }) => `Refused: ${refusal.message}`,
+  refused: ({ refusal }) => `Refused. ${explain(refusal)}`,
 };
 
 export function showStatus({ state, syncedAtMillis, pending, uncertain, refused, trouble }) {
   const stuck = uncertain + refused;
   const age = syncedAtMillis ? `Last synced ${timeOf(syncedAtMillis)}` : "The line's jobs have not been fetched yet";
-  const link = trouble && trouble.name !== "NoAnswer" ? trouble.message : LINKS[state];
+  const link = trouble && trouble.name !== "NoAnswer" ? explain(trouble) : LINKS[state];
   byId("link").textContent = state === "disconnected" ? `${link} · ${age}` : link;
   byId("unsent").textContent = stuck
     ? `${counted(stuck, "change")} to look at`
@@ -37,7 +37,7 @@ export async function showQueue(edits, tablet, titleOf) {
   latest = edits;
   const rows = await Promise.all(edits.map(async (edit) => rowOf(edit, tablet, await titleOf(edit.writes[0].id))));
   if (latest === edits)
-    fill(byId("edits"), () => (rows.length ? rows : [make("p.empty", {}, "The depot has every change.")]));
+    fill(byId("edits"), () => (rows.length ? rows : [make("p.empty", {}, "The depot has all of your changes.")]));
 }
 
 function rowOf(edit, tablet, title) {

@@ -22,7 +22,7 @@ export async function serve(folder, calls) {
     const content = type && (await readFile(file).catch(() => undefined));
     return content ? send(200, type, content) : send(404, "text/plain", "There is no such page.");
   });
-  await once(server.listen(0, "127.0.0.1"), "listening");
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
   const host = `127.0.0.1:${server.address().port}`;
   return `http://${host}`;
 }

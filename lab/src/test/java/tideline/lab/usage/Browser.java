@@ -4,6 +4,7 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -62,11 +63,49 @@ final class Browser implements AutoCloseable {
                 .until(_ -> find(selector).getText().contains(text));
     }
 
+    void awaitCount(String selector, int wanted) {
+        patiently().until(_ -> count(selector) == wanted);
+    }
+
     void click(String selector) {
         patiently().until(_ -> {
             find(selector).click();
             return true;
         });
+    }
+
+    /** Clicks twice on one spot, 200 ms apart by the page's clock however long {@code between} takes. */
+    void doubleClick(String selector, Runnable between) {
+        var spot = (List<?>) run("""
+                const target = document.querySelector(arguments[0]);
+                target.scrollIntoView({ block: "nearest" });
+                const { x, y } = target.getBoundingClientRect();
+                return [x + 5, y + 5];
+                """, selector);
+        double seconds = System.currentTimeMillis() / 1e3;
+        clickAt(spot, seconds);
+        between.run();
+        clickAt(spot, seconds + 0.2);
+    }
+
+    private void clickAt(List<?> spot, double seconds) {
+        for (String type : List.of("mousePressed", "mouseReleased")) {
+            driver.executeCdpCommand(
+                    "Input.dispatchMouseEvent",
+                    Map.of(
+                            "type",
+                            type,
+                            "x",
+                            spot.getFirst(),
+                            "y",
+                            spot.getLast(),
+                            "button",
+                            "left",
+                            "clickCount",
+                            1,
+                            "timestamp",
+                            seconds));
+        }
     }
 
     void type(String selector, String keys) {

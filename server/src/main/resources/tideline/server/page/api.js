@@ -3,8 +3,12 @@
 import { byId } from "./dom.js";
 
 const PATIENCE_MILLIS = 15_000;
+const BATCH = "v1/batch";
 const DEEPEST = 200;
 const TOO_DEEP = "… too deep to show here …";
+
+/** Whether anything on the page came by the present token. */
+let hasRead = false;
 
 /** The replica answered with an error, as opposed to not answering. */
 export class Refusal extends Error {
@@ -20,7 +24,13 @@ export async function get(path, parameters = {}) {
 
 /** As get, but numbers keep their spelling: resolving a conflict must not round the value that is chosen. */
 export async function getExactly(path, parameters) {
-  return parseRecords(await call(withQuery(path, parameters)));
+  return pageOf(await send(withQuery(path, parameters)));
+}
+
+/** With `scope`, if it covers only some ranges. */
+async function pageOf(answer) {
+  const scope = decodeURIComponent(answer.headers.get("Tideline-Scope") ?? "*");
+  return { ...parseRecords(await answer.text()), scope: scope === "*" ? undefined : scope };
 }
 
 /** A record, and the ETag with which a write can be made conditional on it. */
@@ -32,7 +42,7 @@ export async function getRecord(collection, id) {
 }
 
 export async function postExactly(path, body) {
-  return parseRecords(await call(path, { method: "POST", body }, { "Content-Type": "application/json" }));
+  return pageOf(await send(path, { method: "POST", body }, { "Content-Type": "application/json" }));
 }
 
 const parseExactly = (text) =>
@@ -57,7 +67,7 @@ export async function write(edit) {
   if (JSON.stringify(edit).includes(TOO_DEEP)) throw new Refusal("That value is not shown whole. Use the command line.");
   // A browser resends a request, unseen, if its connection is reset. The replica knows the copy by its key.
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  await call("v1/batch", { method: "POST", body: `${JSON.stringify(edit)}\n` }, { "Content-Type": "application/x-ndjson", "Idempotency-Key": key });
+  await call(BATCH, { method: "POST", body: `${JSON.stringify(edit)}\n` }, { "Content-Type": "application/x-ndjson", "Idempotency-Key": key });
 }
 
 export function onSignIn(action) {
@@ -66,7 +76,8 @@ export function onSignIn(action) {
     sessionStorage.setItem("token", byId("token").value.trim());
     byId("sign-in").reset();
     byId("sign-in").hidden = true;
-    action();
+    if (hasRead) location.reload();
+    else action();
   };
 }
 
@@ -85,9 +96,11 @@ async function send(url, request = {}, headers = {}, sentMillis = Date.now()) {
     signal: AbortSignal.timeout(PATIENCE_MILLIS),
   });
   if (!answer.headers.has("Tideline-State")) throw new Error(`Something other than the replica answered, with HTTP ${answer.status}.`);
+  hasRead ||= answer.ok;
   if (answer.ok) return answer;
-  if (answer.status === 401) askForToken(token ? "This replica does not know that token." : "This replica needs a token.");
-  if (answer.status === 403) askForToken("That token may not do this. Enter one that may write.");
+  if (answer.status === 401 && hasRead) location.reload();
+  if (answer.status === 401) askForToken(token ? "This replica does not know that token, or it has expired." : "This replica needs a token.");
+  if (answer.status === 403 && url === BATCH) askForToken("That token may not do this. Enter one that may write.");
   const { detail } = await answer.json();
   // This may be the refusal of a copy, by a replica that has forgotten that it saved the original.
   if (Number(answer.headers.get("Tideline-Keys-Kept-Millis") ?? Infinity) <= Date.now() - sentMillis) throw new Error(detail);

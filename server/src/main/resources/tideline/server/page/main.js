@@ -28,6 +28,11 @@ async function recentFleet() {
   return fleet.view;
 }
 
+function explain(error) {
+  if (error.status === 403) return "This token may not read the status, which takes the right to read every record.";
+  return error instanceof Refusal ? error.message : "The replica does not answer. The page keeps trying.";
+}
+
 async function refresh() {
   try {
     const status = await get("v1/status");
@@ -36,7 +41,7 @@ async function refresh() {
     else showLinks(status);
     document.body.classList.remove("stale");
   } catch (error) {
-    showNoAnswer(error instanceof Refusal ? error.message : "The replica does not answer. The page keeps trying.");
+    showNoAnswer(explain(error));
     document.body.classList.add("stale");
   }
   setTimeout(refresh, REFRESH_MILLIS);

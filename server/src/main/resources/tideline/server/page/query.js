@@ -5,17 +5,20 @@ import { byId } from "./dom.js";
 
 export const isQuerying = () => byId("query").open;
 
+/** What the box says now. Later pages keep to that, whatever is typed meanwhile. */
+export const typedQuery = () => (isQuerying() ? { selector: byId("selector").value, sort: byId("sort").value } : undefined);
+
 /** A page in the form of a scan's, and a note on how it was found. */
-export async function queryPage(collection, bookmark, limit) {
-  const rest = JSON.stringify({ collection, sort: sort(), bookmark, limit });
-  const page = await postExactly("v1/query?within=scope", `{"selector":${selector()},${rest.slice(1)}`);
+export async function queryPage(collection, query, bookmark, limit) {
+  const rest = JSON.stringify({ collection, sort: sortOf(query.sort), bookmark, limit });
+  const page = await postExactly("v1/query?within=scope", `{"selector":${selectorOf(query.selector)},${rest.slice(1)}`);
   const note = page.index ? `Found with the index ${page.index}.` : "No index fits, so the collection was scanned.";
-  return { records: page.records, next: page.bookmark, note };
+  return { records: page.records, next: page.bookmark, scope: page.scope, note };
 }
 
 /** As it was typed. Parsing would keep only the last of a key that comes twice, and so drop a condition. */
-function selector() {
-  const text = byId("selector").value.trim() || "{}";
+function selectorOf(typed) {
+  const text = typed.trim() || "{}";
   try {
     JSON.parse(text);
     return text;
@@ -24,10 +27,10 @@ function selector() {
   }
 }
 
-function sort() {
-  const terms = byId("sort").value.split(",").map((term) => term.trim());
+function sortOf(typed) {
+  const terms = typed.split(",").map((term) => term.trim());
   return terms.filter(Boolean).map((term) => {
-    const [, field, direction = "asc"] = /^(.+?)(?:\s+(asc|desc))?$/.exec(term);
-    return { [field]: direction };
+    const [, minus, field, direction] = /^(-?)(.+?)(?:\s+(asc|desc)(?:ending)?)?$/i.exec(term);
+    return direction ? { [minus + field]: direction.toLowerCase() } : { [field]: minus ? "desc" : "asc" };
   });
 }

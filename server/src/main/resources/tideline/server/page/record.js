@@ -1,7 +1,7 @@
 // One record, field by field, with a choice wherever a field has conflicts.
 
 import { getRecord, Refusal, write } from "./api.js";
-import { byId, element } from "./dom.js";
+import { byId, element, isSecondClick } from "./dom.js";
 
 const MOST_FIELDS = 500;
 
@@ -48,11 +48,17 @@ export function showRecord(record, afterResolving) {
 async function settle(seen, name, value) {
   const { collection, id } = seen;
   const now = await getRecord(collection, id);
-  if (new Map(Object.entries(now.winners ?? {})).get(name)?.tag !== seen.winners[name].tag) throw new Refusal("", 412);
+  const [[shownThen, ...rivalsThen], [shownNow, ...rivalsNow]] = [seen, now].map((record) => versionsOf(record, name));
+  if (shownNow !== shownThen || rivalsNow.some((rival) => !rivalsThen.includes(rival))) throw new Refusal("", 412);
   const resolves = seen.conflicts[name].map((conflict) => conflict.tag);
-  if (now.conflicts[name].some((conflict) => !resolves.includes(conflict.tag))) throw new Refusal("", 412);
   const nulls = value === null ? [name] : [];
   await write({ op: "patch", collection, id, body: { [name]: value }, nulls, resolves, if_match: now.etag });
+}
+
+/** The shown one first. A counter or a set goes by the tag of its newest change, so an older one that arrives late changes only its value. */
+function versionsOf({ body, winners = {}, conflicts }, name) {
+  if (!Object.hasOwn(winners, name)) return [];
+  return [{ ...winners[name], value: body[name] }, ...conflicts[name]].map(({ tag, value }) => JSON.stringify([tag, value]));
 }
 
 function explain(error) {
@@ -68,7 +74,7 @@ function choices(value, winner, conflicts, choose) {
       { className: `choice ${tone}` },
       shown(candidate),
       element("small", { className: "quiet" }, caption),
-      element("button", { onclick: () => choose(candidate) }, "Keep this"),
+      element("button", { onclick: (event) => isSecondClick(event) || choose(candidate) }, "Keep this"),
     );
   return [
     choice("idle", value, `Shown to readers. Written ${origin(winner)}`),
