@@ -71,11 +71,19 @@ final class CheckpointTable {
                 .findFirst();
     }
 
+    /** The collections of all the mirrors in this schema, as {@link MirrorIdentity#collections} gives them. */
+    List<String> claimedCollections() throws SQLException {
+        return session.column("SELECT unnest(collections) FROM " + table);
+    }
+
+    /** A replica that is not current may lack writes of any age, so its checkpoints leave {@code as_of} alone. */
     void save(Sync.Checkpoint checkpoint, String replica) throws SQLException {
         long saved = session.update(
                 "UPDATE " + table
-                        + " SET checkpoint = ?, as_of = to_timestamp(? / 1000.0), replica = ?, replica_state = ? WHERE started_at = ?::timestamptz",
+                        + " SET checkpoint = ?, as_of = CASE WHEN ? THEN to_timestamp(? / 1000.0) ELSE as_of END,"
+                        + " replica = ?, replica_state = ? WHERE started_at = ?::timestamptz",
                 checkpoint.text(),
+                isCurrent(checkpoint),
                 checkpoint.atMillis(),
                 replica,
                 checkpoint.state(),
@@ -87,6 +95,10 @@ final class CheckpointTable {
 
     void forget() throws SQLException {
         session.update("UPDATE " + table + " SET checkpoint = NULL, as_of = NULL WHERE scope = ?", scope());
+    }
+
+    static boolean isCurrent(Sync.Checkpoint checkpoint) {
+        return checkpoint.state().equals("current");
     }
 
     private Object scope() throws SQLException {

@@ -39,8 +39,11 @@ final class MirrorProgress {
         if (batch.checkpoint() instanceof Sync.Checkpoint checkpoint) {
             if (isDue || !hasCommitted) {
                 double lagSeconds = Math.max(0, System.currentTimeMillis() - checkpoint.atMillis()) / 1e3;
-                report(String.format(
-                        Locale.ROOT, "The lag is %.1f s, and the replica is %s.", lagSeconds, checkpoint.state()));
+                report(
+                        CheckpointTable.isCurrent(checkpoint)
+                                ? String.format(
+                                        Locale.ROOT, "The lag is %.1f s, and the replica is current.", lagSeconds)
+                                : "The lag is unknown, because the replica is " + checkpoint.state() + ".");
             }
             hasCommitted = true;
             failures.clear();

@@ -53,7 +53,7 @@ public final class PostgresMirror {
     }
 
     /**
-     * @param isLive false to return after one checkpoint, and to give up once each replica has been tried
+     * @param isLive false to return after one checkpoint of a current replica, and to give up once each replica has been tried
      * @throws SQLException if the database refuses in a way that will not pass
      * @throws TidelineException if every replica does
      */
@@ -98,6 +98,9 @@ public final class PostgresMirror {
         var checkpoints = new CheckpointTable(session, identity);
         String from = checkpoints.claim(replacesOthers).orElse(null);
         var tables = new RecordTables(session, identity);
+        if (replacesOthers) {
+            tables.clearAllBut(checkpoints.claimedCollections());
+        }
         if (tables.forgetDropped()) {
             checkpoints.forget();
             from = null;
@@ -135,8 +138,14 @@ public final class PostgresMirror {
             if (from == null) {
                 // First, since a replica hangs up on a client that reads nothing for as long as this may take.
                 tables.clear();
+                checkpoints.forget();
             }
-            try (var batches = new BatchReader(isLive ? client.syncLive(scope, from) : client.sync(scope, from))) {
+            // A cut-off replica's own writes would get into the checkpoint, and no other replica could then go on from
+            // it.
+            try (var batches = new BatchReader(
+                    isLive
+                            ? client.syncLive(scope, from)
+                            : client.whenCurrent(STALE_PATIENCE).sync(scope, from))) {
                 progress.begin(replica, from != null);
                 long currentAtNanos = System.nanoTime();
                 while (true) {
@@ -147,7 +156,7 @@ public final class PostgresMirror {
                     }
                     write(batch);
                     if (batch.checkpoint() instanceof Sync.Checkpoint checkpoint) {
-                        currentAtNanos = checkpoint.state().equals("current") ? System.nanoTime() : currentAtNanos;
+                        currentAtNanos = CheckpointTable.isCurrent(checkpoint) ? System.nanoTime() : currentAtNanos;
                         if (!isLive
                                 || (replicas.size() > 1
                                         && System.nanoTime() - currentAtNanos > STALE_PATIENCE.toNanos())) {

@@ -1,31 +1,32 @@
 package tideline.mirror;
 
-import static java.util.Objects.requireNonNull;
-
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Properties;
-import java.util.logging.Level;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.Driver;
 
 /** One connection to PostgreSQL, always inside a transaction, and the schema that the mirror's tables are in. */
 final class PostgresSession implements AutoCloseable {
-    /** The classes of SQLSTATE for a lost connection, a conflict, a lack of resources, a shutdown, and a failing disk. */
-    private static final Pattern PASSING_STATES = Pattern.compile("(08|40|53|57|58)...|25006|25P03|55P03");
+    /** The classes of SQLSTATE for a lost connection, a conflict, a lack of resources, a shutdown, and a failing disk; and a standby, a lock, and a database that takes no connections. */
+    private static final Pattern PASSING_STATES = Pattern.compile("(08|40|53|57|58)...|25006|25P03|55P03|55000");
+
+    /** Emptying a large table takes minutes. {@link SessionWatch} notices a dead session much sooner. */
+    private static final Duration LONGEST_STATEMENT = Duration.ofMinutes(30);
 
     private final Connection connection;
+    private final SessionWatch watch;
     private final String schema;
 
-    private PostgresSession(Connection connection, String schema) throws SQLException {
+    private PostgresSession(PostgresAddress database, Connection connection, String schema) throws SQLException {
         this.connection = connection;
         this.schema = schema;
+        this.watch = new SessionWatch(database, connection);
         connection.setAutoCommit(false);
         // Each statement must see what a transaction that it has waited for has committed.
         connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
@@ -47,24 +48,10 @@ final class PostgresSession implements AutoCloseable {
         if (!schema.matches("[a-z_][a-z0-9_]{0,62}")) {
             throw new IllegalArgumentException("a schema's name must match [a-z_][a-z0-9_]{0,62}");
         }
-        var defaults = new Properties();
-        defaults.setProperty("ApplicationName", "tideline mirror");
-        defaults.setProperty("loginTimeout", "30");
-        defaults.setProperty("tcpKeepAlive", "true");
-        defaults.setProperty("socketTimeout", "1800");
-        if (System.getenv("PGPASSWORD") instanceof String password) {
-            defaults.setProperty("password", password);
-        }
-        var driver = new Driver();
-        // Its warnings repeat the URL. Whatever matters is also thrown.
-        driver.getParentLogger().setLevel(Level.OFF);
-        if (!driver.acceptsURL(jdbcUrl)) {
-            throw new IllegalArgumentException(
-                    "the database's URL must be like jdbc:postgresql://host:5432/database?user=name");
-        }
-        Connection connection = requireNonNull(driver.connect(jdbcUrl, defaults));
+        var database = new PostgresAddress(jdbcUrl, System.getenv());
+        Connection connection = database.connect(LONGEST_STATEMENT);
         try {
-            return new PostgresSession(connection, schema);
+            return new PostgresSession(database, connection, schema);
         } catch (SQLException e) {
             connection.close();
             throw e;
@@ -88,14 +75,14 @@ final class PostgresSession implements AutoCloseable {
     /** Returns how many rows it changed. */
     long update(String sql, Object... values) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
-            return withValues(statement, values).executeLargeUpdate();
+            return watch.during(withValues(statement, values)::executeLargeUpdate);
         }
     }
 
     /** The first column of a query's rows. */
     List<String> column(String sql, Object... values) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql);
-                ResultSet rows = withValues(statement, values).executeQuery()) {
+                ResultSet rows = watch.during(withValues(statement, values)::executeQuery)) {
             List<String> column = new ArrayList<>();
             while (rows.next()) {
                 column.add(rows.getString(1));
@@ -109,7 +96,10 @@ final class PostgresSession implements AutoCloseable {
     }
 
     void commit() throws SQLException {
-        connection.commit();
+        watch.during(() -> {
+            connection.commit();
+            return true;
+        });
     }
 
     /** Rolls back whatever was not committed. */

@@ -57,6 +57,18 @@ final class RecordTables {
         }
     }
 
+    /** Empties the tables that no mirror keeps up to date any more. */
+    void clearAllBut(List<String> claimed) throws SQLException {
+        if (claimed.contains(MirrorIdentity.EVERYTHING)) {
+            return;
+        }
+        for (String collection : session.column("SELECT collection FROM " + list)) {
+            if (!claimed.contains(collection) && exists(collection)) {
+                session.update("DELETE FROM " + tableOf(collection));
+            }
+        }
+    }
+
     /** @param rows by id, and empty for a removal */
     void write(String collection, Map<String, Optional<TableRow>> rows) throws SQLException {
         Map<Boolean, List<String>> ids = rows.entrySet().stream()
@@ -90,14 +102,20 @@ final class RecordTables {
     }
 
     private void create(String collection) throws SQLException {
-        if (!session.column("SELECT 1 WHERE to_regclass(?) IS NOT NULL", tableOf(collection))
-                .isEmpty()) {
+        if (exists(collection)) {
             throw new SQLException("No mirror made " + tableOf(collection)
                     + ", so it was left alone. Rename it, or use another --schema.");
         }
-        // An index's usual name, such as defects_pkey, could be that of another collection.
-        session.update(createSql(tableOf(collection), PostgresSession.quoted(hashedName(collection, "#"))));
+        // An index's usual name, such as defects_pkey, could be that of another collection, and a renamed table keeps
+        // its own.
+        String index = markedName(collection, "#", UUID.randomUUID());
+        session.update(createSql(tableOf(collection), PostgresSession.quoted(index)));
         session.update("INSERT INTO " + list + " VALUES (?, ?)", collection, nameOf(collection));
+    }
+
+    private boolean exists(String collection) throws SQLException {
+        return !session.column("SELECT 1 WHERE to_regclass(?) IS NOT NULL", tableOf(collection))
+                .isEmpty();
     }
 
     private String tableOf(String collection) {
@@ -105,16 +123,14 @@ final class RecordTables {
     }
 
     private static String nameOf(String collection) {
-        return collection.length() <= MOST_NAME_CHARS ? collection : hashedName(collection, "~");
+        return collection.length() <= MOST_NAME_CHARS
+                ? collection
+                : markedName(collection, "~", UUID.nameUUIDFromBytes(collection.getBytes(UTF_8)));
     }
 
     /** @param mark a character that no collection's name has */
-    private static String hashedName(String collection, String mark) {
-        return "%.40s%s%016x"
-                .formatted(
-                        collection,
-                        mark,
-                        UUID.nameUUIDFromBytes(collection.getBytes(UTF_8)).getLeastSignificantBits());
+    private static String markedName(String collection, String mark, UUID suffix) {
+        return "%.40s%s%016x".formatted(collection, mark, suffix.getLeastSignificantBits());
     }
 
     private static String createSql(String table, String index) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tideline.cli.serve.TypedRanges;
 import tideline.client.Json;
 import tideline.client.Tideline;
 
@@ -39,10 +40,11 @@ public final class ExportCommand extends ReadCommand {
 
     @Override
     ExitCode read(Tideline replica) throws IOException {
+        List<String> ranges = TypedRanges.parse("--scope", scope);
         boolean isPrinted = Destination.isStandardOutput(file);
         try (Destination output = Destination.open(file, overwrite)) {
             var lines = new BufferedWriter(new OutputStreamWriter(output.stream(), UTF_8));
-            long records = copy(replica, lines);
+            long records = copy(replica, ranges, lines);
             lines.flush();
             output.finish();
             if (!isPrinted) {
@@ -52,9 +54,9 @@ public final class ExportCommand extends ReadCommand {
         }
     }
 
-    private long copy(Tideline replica, Writer lines) throws IOException {
+    private static long copy(Tideline replica, List<String> ranges, Writer lines) throws IOException {
         long copied = 0;
-        try (var records = replica.export(scope);
+        try (var records = replica.export(ranges);
                 var progress = ProgressMeter.ofRecords("exporting", ProgressMeter.UNKNOWN)) {
             for (var each = records.iterator(); each.hasNext(); copied++) {
                 lines.write(Json.of(each.next()) + "\n");

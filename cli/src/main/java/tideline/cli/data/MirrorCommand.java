@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tideline.cli.serve.TypedRanges;
 import tideline.client.Endpoint;
 import tideline.client.TidelineException;
 import tideline.mirror.PostgresMirror;
@@ -62,7 +63,7 @@ public final class MirrorCommand {
                 description = "Take over tables that hold another scope, and copy the records afresh.")
         private boolean replace;
 
-        @Option(names = "--once", description = "Bring the tables up to date, and exit.")
+        @Option(names = "--once", description = "Bring the tables up to date from a replica that is current, and exit.")
         private boolean once;
 
         @Override
@@ -72,7 +73,8 @@ public final class MirrorCommand {
 
         private ExitCode mirror() throws IOException, InterruptedException {
             try {
-                List<String> ranges = RangeSet.parse(scope).texts();
+                List<String> ranges =
+                        RangeSet.parse(TypedRanges.parse("--scope", scope)).texts();
                 new PostgresMirror(
                                 jdbcUrl,
                                 schema,

@@ -20,7 +20,7 @@ public final class RoleCommand {
 
         @Override
         Saved change(Users users) {
-            return printed(users.putRole(new Users.Role(name, ranges.read, ranges.write)));
+            return printed(users.putRole(new Users.Role(name, ranges.read(), ranges.write())));
         }
     }
 

@@ -50,7 +50,7 @@ public final class UserCommand {
 
         @Override
         Saved change(Users users) {
-            var rights = new Rights(ranges.read, ranges.write, roles, admin, null);
+            var rights = new Rights(ranges.read(), ranges.write(), roles, admin, null);
             return printed(users.put(
                     name, lifetime == null ? rights : rights.until(Instant.now().plus(lifetime))));
         }

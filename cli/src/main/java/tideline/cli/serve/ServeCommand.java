@@ -106,7 +106,6 @@ public final class ServeCommand implements Callable<Integer> {
      */
     @Option(
             names = "--scope",
-            split = ",",
             paramLabel = "RANGE",
             description =
                     "A train holds only these records, such as alerts or defects/D020..D039; repeatable (default: all).")
@@ -223,7 +222,6 @@ public final class ServeCommand implements Callable<Integer> {
 
     @Option(
             names = "--prefetch-files",
-            split = ",",
             paramLabel = "RANGE",
             description = "Records whose files a train fetches ahead, such as defects/D020..D039; repeatable.")
     List<String> prefetchFiles = new ArrayList<>();
@@ -408,12 +406,9 @@ public final class ServeCommand implements Callable<Integer> {
                     command.commandLine(),
                     "--scope cannot go with --neighbour, since neighbours serve each other every record");
         }
-        if (scope.isEmpty()) {
-            throw new ParameterException(command.commandLine(), "--scope needs a range, such as defects/D020..D039");
-        }
-        scope.forEach(text -> parse("--scope", text, range -> Scope.parse(List.of(range))));
+        List<String> ranges = ranges("--scope", scope);
         try {
-            return Scope.parse(scope);
+            return Scope.parse(ranges);
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command.commandLine(), "--scope: " + e.getMessage(), e);
         }
@@ -431,9 +426,7 @@ public final class ServeCommand implements Callable<Integer> {
         return new FileSettings(
                 fileCopies,
                 parse("--file-cache", fileCache, Units::bytes),
-                prefetchFiles.stream()
-                        .map(text -> parse("--prefetch-files", text, range -> RangeSet.parse(List.of(range))))
-                        .reduce(RangeSet.NONE, RangeSet::union),
+                RangeSet.parse(ranges("--prefetch-files", prefetchFiles)),
                 period("--file-grace", fileGrace).toMillis());
     }
 
@@ -491,6 +484,14 @@ public final class ServeCommand implements Callable<Integer> {
             throw new ParameterException(command.commandLine(), flag + " must be at least 10s");
         }
         return period;
+    }
+
+    private List<String> ranges(String flag, List<String> values) {
+        try {
+            return TypedRanges.parse(flag, values);
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(command.commandLine(), e.getMessage(), e);
+        }
     }
 
     private <T> T parse(String flag, String text, Function<String, T> parser) {

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.fleet.ReplicaSpec;
 
@@ -16,14 +17,21 @@ public final class MirrorProcess implements AutoCloseable {
 
     public MirrorProcess(Path folder, String jdbcUrl, List<ReplicaProcess> replicas, String... flags)
             throws IOException {
+        this(folder, jdbcUrl, replicas, Map.of(), flags);
+    }
+
+    public MirrorProcess(
+            Path folder, String jdbcUrl, List<ReplicaProcess> replicas, Map<String, String> variables, String... flags)
+            throws IOException {
         List<String> command =
                 new ArrayList<>(List.of(ReplicaSpec.ownLauncher().toString(), "mirror", "postgres", "--to", jdbcUrl));
         replicas.forEach(
                 replica -> command.addAll(List.of("--url", replica.api().url())));
         command.addAll(List.of(flags));
         output = Files.createTempFile(folder, "mirror-", ".log");
-        process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
+        var builder = new ProcessBuilder(command);
+        builder.environment().putAll(variables);
+        process = builder.redirectErrorStream(true)
                 .redirectOutput(output.toFile())
                 .start();
         onExit = new Thread(process::destroyForcibly);

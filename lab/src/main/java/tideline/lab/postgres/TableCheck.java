@@ -31,7 +31,7 @@ public final class TableCheck {
 
     private TableCheck() {}
 
-    /** Waits until the mirror has committed a checkpoint from after this call. */
+    /** Waits until the mirror has committed a checkpoint from after this call, of a replica that is current. */
     public static void awaitCheckpoint(PostgresProcess postgres, MirrorProcess mirror)
             throws SQLException, IOException, InterruptedException {
         String reached = "SELECT 1 FROM _tideline_mirrors WHERE as_of > to_timestamp(%d / 1000.0)"

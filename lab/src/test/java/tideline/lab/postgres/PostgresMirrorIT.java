@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tideline.client.Edit;
 import tideline.client.Endpoint;
 import tideline.client.Tag;
@@ -33,6 +37,7 @@ import tideline.lab.fleet.LocalFleet;
 import tideline.lab.fleet.ReplicaProcess;
 import tideline.lab.measure.Parallel;
 import tideline.sync.model.Role;
+import tideline.testkit.link.LinkProxy;
 
 @Timeout(600)
 class PostgresMirrorIT {
@@ -118,7 +123,8 @@ class PostgresMirrorIT {
                 }
             }
             depot.kill();
-            TableCheck.awaitCheckpoint(postgres, mirror);
+            fleet.replicas().getLast().api().call("PUT", "/v1/records/ends/last", "{}");
+            awaitRow(mirror, "SELECT 1 FROM ends WHERE id = 'last'");
             assertTrue(
                     TableCheck.requireEqual(postgres, fleet.replicas().getLast().api()) > 1_000);
             assertEquals(2, steps.size());
@@ -256,6 +262,101 @@ class PostgresMirrorIT {
     }
 
     @Test
+    void aSingleRunSkipsACutOffReplicaAndALiveOneDoesNotCallItsRowsRecent() throws Exception {
+        ReplicaProcess second = fleet.add(
+                fleet.spec("depot-2", Role.DEPOT).withPeers(List.of(depot.spec().link())));
+        second.start();
+        second.api().call("GET", "/v1/me?timeout=60s&wait_for=current", "");
+        mirrorOnce(0, "--scope", "notes");
+        List<String> asOf = postgres.run("SELECT as_of FROM _tideline_mirrors");
+        depot.kill();
+        second.kill();
+        second.start();
+        second.api().call("PUT", "/v1/records/notes/cut-off", "{}");
+
+        assertTrue(mirrorOnce(4, "--scope", "notes").contains("current"));
+        try (var live = mirror("--scope", "notes")) {
+            awaitRow(live, "SELECT 1 FROM _tideline_tables");
+            assertEquals(asOf, postgres.run("SELECT as_of FROM _tideline_mirrors"));
+        }
+    }
+
+    @Test
+    void replacingAScopeEmptiesTheTablesThatOnlyItHad() throws Exception {
+        client.write(Stream.of("notes", "alerts", "stock")
+                .map(name -> Edit.put(name, "1", Map.of()))
+                .toList());
+        mirrorOnce(0, "--scope", "notes/0..2,alerts");
+        mirrorOnce(0, "--scope", "stock");
+        assertEquals(3, TableCheck.requireEqual(postgres, depot.api()));
+
+        mirrorOnce(0, "--replace", "--scope", "notes");
+
+        assertEquals(List.of(), postgres.run("SELECT id FROM alerts"));
+        assertEquals(List.of("1", "1"), postgres.run("SELECT id FROM notes UNION ALL SELECT id FROM stock"));
+    }
+
+    @Test
+    void aRenamedTableIsFilledAgain() throws Exception {
+        client.write(Edit.put("notes", "1", Map.of()));
+        mirrorOnce(0, "--scope", "notes");
+        postgres.run("ALTER TABLE notes RENAME TO old_notes");
+
+        mirrorOnce(0, "--scope", "notes");
+
+        assertEquals(1, TableCheck.requireEqual(postgres, depot.api()));
+    }
+
+    @Test
+    void aLiveMirrorOutlastsADatabaseThatTakesNoConnections() throws Exception {
+        postgres.run("CREATE DATABASE office ALLOW_CONNECTIONS false");
+        String url = postgres.url().replace("/postgres?", "/office?");
+        try (var mirror = new MirrorProcess(fleet.folder(), url, fleet.replicas(), "--scope", "notes")) {
+            awaitOutput(mirror, "not currently accepting connections");
+            postgres.run("ALTER DATABASE office ALLOW_CONNECTIONS true");
+            awaitOutput(mirror, "The lag is");
+        }
+    }
+
+    @Test
+    void aLiveMirrorLeavesADatabaseThatHasGoneWithoutAWord() throws Exception {
+        try (var link = LinkProxy.to(new InetSocketAddress(InetAddress.getLoopbackAddress(), postgres.port()));
+                var mirror = new MirrorProcess(
+                        fleet.folder(),
+                        postgres.url()
+                                .replace(
+                                        ":" + postgres.port(),
+                                        ":" + link.address().getPort()),
+                        fleet.replicas(),
+                        "--scope",
+                        "notes")) {
+            TableCheck.awaitCheckpoint(postgres, mirror);
+            link.cut();
+            client.write(Edit.put("notes", "1", Map.of()));
+            awaitOutput(mirror, "Trying again after this failure: PostgreSQL");
+
+            link.heal();
+            awaitRow(mirror, "SELECT 1 FROM _tideline_tables");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PGSSLMODE, verify-full, 1, does not support SSL", "PGSSLCRL, list.pem, 2, cannot honour PGSSLCRL"})
+    void aDemandForTlsIsNeverIgnored(String variable, String value, int exitCode, String reason) throws Exception {
+        try (var mirror = new MirrorProcess(
+                fleet.folder(),
+                postgres.url(),
+                fleet.replicas(),
+                Map.of(variable, value),
+                "--once",
+                "--scope",
+                "notes")) {
+            assertEquals(exitCode, mirror.process().waitFor());
+            assertTrue(mirror.output().contains(reason), mirror.output());
+        }
+    }
+
+    @Test
     void badFlagsAreNamedWithoutShowingThePassword() throws Exception {
         assertTrue(mirrorOnce(2, "--scope", "notes", "--schema", "a; b").contains("schema's name"));
         assertTrue(mirrorOnce(2, "--scope", "Notes").contains("A range starts with"));
@@ -310,6 +411,23 @@ class PostgresMirrorIT {
                 Thread.sleep(20);
             }
         }
+    }
+
+    private void awaitRow(MirrorProcess mirror, String query) throws Exception {
+        while (postgres.run(query).isEmpty()) {
+            pause(mirror);
+        }
+    }
+
+    private static void awaitOutput(MirrorProcess mirror, String text) throws Exception {
+        while (!mirror.output().contains(text)) {
+            pause(mirror);
+        }
+    }
+
+    private static void pause(MirrorProcess mirror) throws Exception {
+        assertTrue(mirror.process().isAlive(), mirror.output());
+        Thread.sleep(100);
     }
 
     private MirrorProcess mirror(String... flags) throws IOException {
