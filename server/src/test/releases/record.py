@@ -15,8 +15,12 @@ Since 0.3.0 there are also trains that were killed with work outstanding, each b
 knows of a backlog that it lacks. The one in `refilling/` lost its store, and then deleted one record and patched another.
 The one in `salvaged/` has unsent writes behind a damaged sector of its log. `after.export` is what the release made of
 each pair once they had linked.
+
+Since 0.5.0, `applications/` has a depot with users, rules, history, counters, sets and a file, its backup, and a scoped train
+that was killed in a tunnel with more of each unsent. `before.json` has the depot's answers to some reads, and `after.json`
+its answers once the two had linked.
 """
-import json, random, shutil, socket, subprocess, tempfile, threading, time, urllib.request, uuid, zipfile
+import itertools, json, random, shutil, socket, subprocess, tempfile, threading, time, urllib.request, uuid, zipfile
 from pathlib import Path
 
 TESTS = Path(__file__).resolve().parents[1]
@@ -27,15 +31,11 @@ LAUNCHER = RELEASE / "bin/tideline"
 OUT = WORK / "out"
 RANDOM = random.Random(1)
 NOBODY = 1
+PORTS = itertools.count(17_400)  # below those that the system hands out
 
 
 def run(*command):
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
 
 
 def until(condition):
@@ -47,14 +47,15 @@ def until(condition):
 
 class Replica:
     def __init__(self, name):
-        self.name, self.http, self.link, self.process = name, free_port(), free_port(), None
+        self.name, self.http, self.link, self.process = name, next(PORTS), next(PORTS), None
 
-    def start(self, peer=None, retention="6h", reclaim_after="24h"):
+    def start(self, peer=None, retention="6h", reclaim_after="24h", scope=None):
         founding = ["--new-fleet"] if self.name.startswith("depot") and not (WORK / self.name).exists() else []
         flags = {"name": self.name, "role": self.name.split("-")[0], "data": WORK / self.name, "fleet": "railway",
                  "http": f"127.0.0.1:{self.http}", "listen": f"127.0.0.1:{self.link}", "log-retention": retention,
                  "reclaim-after": reclaim_after}
         flags |= {"peer": f"127.0.0.1:{peer}"} if peer else {}
+        flags |= {"scope": scope} if scope else {}
         with open(WORK / f"{self.name}.log", "a") as log:
             self.process = subprocess.Popen(
                 [LAUNCHER, "serve", *founding, *(f"--{flag}={value}" for flag, value in flags.items())],
@@ -90,7 +91,7 @@ class Replica:
     def stop_and_keep(self, folder, crash):
         folder.mkdir(parents=True, exist_ok=True)
         for answer in ("export", "digest", "clocks", "status"):
-            partial = "?allow_partial=true" if answer in ("export", "digest") else ""
+            partial = "?allow_partial=true&within=scope" if answer in ("export", "digest") else ""
             (folder / f"{self.name}.{answer}").write_bytes(self.call(answer + partial))
         self.stop(crash)
         shutil.copytree(WORK / self.name, folder / self.name, ignore=shutil.ignore_patterns("reserve", "place", "LOG*"))
@@ -261,11 +262,16 @@ def damage_log(_depot, train):
     train.call("records/notes/N1", b'{"text":"after the damage"}', "PUT")
 
 
-def record_outstanding_work(folder, trouble):
-    depot, train = pair = Replica("depot-1"), Replica("train-1")
+def new_pair():
+    pair = Replica("depot-1"), Replica("train-1")
     replicas.extend(pair)
     for replica in pair:
         shutil.rmtree(WORK / replica.name)
+    return pair
+
+
+def record_outstanding_work(folder, trouble):
+    depot, train = new_pair()
     depot.start()
     train.start(peer=depot.link)
     train.call("digest?wait_for=current&timeout=60s")
@@ -278,6 +284,47 @@ def record_outstanding_work(folder, trouble):
     train.start(peer=depot.link)
     until(lambda: train.status()["state"] == "current" and train.call("digest") == depot.call("digest"))
     (folder / "after.export").write_bytes(depot.call("export"))
+    train.stop()
+    depot.stop()
+
+
+def work_on(replica, name):
+    """Uses each feature once, with values that name the replica."""
+    replica.call("records/defects/D1", json.dumps({"severity": len(name)}).encode(), "PATCH")
+    replica.call("records/stock/M12", json.dumps({"$inc": {"bolts": -4}, "$addToSet": {"tags": name}}).encode(), "POST")
+    replica.call(f"records/inspections/{name}", b'{"result":"pass"}', "PUT")
+    replica.call(f"records/photos/{name}/files/photo", f"a photo by {name} ".encode() * 20_000, "PUT")
+    replica.call(f"records/outside/{name}", b'{"km":41}', "PUT")
+
+
+def record_applications(folder):
+    def keep_answers(file, names):
+        paths = ["export", "users", "roles", "collections/defects", "collections/inspections", "records/defects/D1/history",
+                 *(f"records/photos/{name}/files/photo" for name in names)]
+        (folder / file).write_text(json.dumps({f"/v1/{path}": depot.call(path).decode() for path in paths}))
+
+    scope = "defects,inspections,photos,stock"
+    depot, train = new_pair()
+    depot.start()
+    depot.call("roles/crew", b'{"write":["defects"]}', "PUT")
+    depot.call("users/ann", b'{"roles":["crew"],"read":["stock"]}', "PUT")
+    depot.call("collections/defects", b'{"history":true,"schema":{"required":["severity"]}}', "PUT")
+    depot.call("collections/inspections", b'{"append_only":true}', "PUT")
+    depot.call("records/stock/M12", b'{"bolts":100,"tags":["new"]}', "PUT")
+    work_on(depot, "depot")
+    train.start(peer=depot.link, scope=scope)
+    train.call("records/stock/M12?wait_for=current&timeout=60s")
+    train.stop()
+    train.start(peer=NOBODY, scope=scope)
+    work_on(train, "train-1")
+    train.stop_and_keep(folder, crash=True)
+    keep_answers("before.json", ["depot"])
+    depot.back_up(folder / "backup")
+    depot.stop_and_keep(folder, crash=False)
+    depot.start()
+    train.start(peer=depot.link, scope=scope)
+    until(lambda: train.status()["unsent_files"] == 0 and b'"outside","id":"train-1"' in depot.call("export"))
+    keep_answers("after.json", ["depot", "train-1"])
     train.stop()
     depot.stop()
 
@@ -298,6 +345,7 @@ try:
     depot.stop()
     for name, trouble in {"behind": fall_behind, "refilling": lose_store, "salvaged": damage_log}.items():
         record_outstanding_work(OUT / name, trouble)
+    record_applications(OUT / "applications")
     record_messages()
     shutil.copy(RELEASE / "COMMIT", OUT)
 finally:

@@ -162,13 +162,13 @@ final class MessageSpecimens {
             new StateMessage.ShareMoved(ClockMap.of(List.of(new Tag(2, 301)))),
             new StateMessage.DepotsSought(List.of("depot-2")),
             new StateMessage.DepotFound("depot-2"),
-            new StateMessage.TargetsHeld(true),
-            new StateMessage.TargetsWanted(true),
             new ParcelMessage.Stranded(true),
             new CreditMessage.ClientWaits(),
             new SpeedMessage.PaddingWanted(3),
             new SpeedMessage.Padding(3),
-            new ExtensionMessage(1, new byte[] {2}));
+            new ExtensionMessage(1, new byte[] {2}),
+            new StateMessage.TargetsHeld(true),
+            new StateMessage.TargetsWanted(true));
 
     private MessageSpecimens() {}
 

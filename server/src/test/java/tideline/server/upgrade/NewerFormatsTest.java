@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tideline.server.TestServer;
 import tideline.server.backup.BackupReader;
 import tideline.server.offline.Restore;
@@ -24,7 +26,7 @@ import tideline.sync.wire.Message;
 
 /** This build reads what 0.2.0 was the first to write. */
 class NewerFormatsTest {
-    /** The frames that the previous release sent only to the one before it. */
+    /** The frames that 0.4.0 sent only to the one before it. */
     private static final String ONLY_OF_VERSION_6 = "(28|29|5b|5d|3c|476f|4761|4766|4777|476c).*";
 
     private Release release;
@@ -99,9 +101,10 @@ class NewerFormatsTest {
         }
     }
 
-    @Test
-    void everyKindOfMessageKeepsItsBytes(@TempDir Path dir) throws IOException {
-        List<String> recorded = Release.unpack(Release.PREVIOUS, dir)
+    @ParameterizedTest
+    @ValueSource(strings = {"0.4.0", "0.5.0"})
+    void everyKindOfMessageKeepsItsBytes(String name, @TempDir Path dir) throws IOException {
+        List<String> recorded = Release.unpack(name, dir)
                 .text("messages")
                 .lines()
                 .filter(frame -> !frame.matches(ONLY_OF_VERSION_6))

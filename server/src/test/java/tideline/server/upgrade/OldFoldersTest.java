@@ -23,7 +23,7 @@ import tideline.server.offline.Restore;
 
 /** This build opens what each release left on a disk. */
 @ParameterizedClass
-@ValueSource(strings = {"9e0b540", "0.2.0", "0.3.0", "0.4.0"})
+@ValueSource(strings = {"9e0b540", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
 class OldFoldersTest {
     private static final String NOBODY = "127.0.0.1:1";
 
@@ -65,9 +65,9 @@ class OldFoldersTest {
             List<Parcel> parcels = new ArrayList<>();
             train.storage().outbox().forEach(entry -> parcels.add(entry.parcel()));
 
-            // Release 0.4.0 had an outbox, which still has the writes of the first meeting.
+            // Since 0.4.0 there is an outbox, which still has the writes of the first meeting.
             assertEquals(
-                    name.equals("0.4.0") ? 200 : 100,
+                    List.of("0.4.0", "0.5.0").contains(name) ? 200 : 100,
                     parcels.stream().mapToLong(Parcel::writeCount).sum());
             assertEquals(
                     train.storage().log().extent().newest(),

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.base.bytes.ByteWriter;
@@ -22,13 +24,18 @@ import tideline.server.net.Address;
 import tideline.sync.model.Role;
 import tideline.sync.wire.Codec;
 
-/** This build takes the place of either end of a link between two replicas of the previous release. */
+/** This build takes the place of either end of a link between two replicas of a release that it links with. */
+@ParameterizedClass
+@ValueSource(strings = {"0.4.0", "0.5.0"})
 class OldLinksTest {
+    @Parameter
+    String linkedWith;
+
     private Release release;
 
     @BeforeEach
     void unpack(@TempDir Path dir) throws IOException {
-        release = Release.unpack(Release.PREVIOUS, dir);
+        release = Release.unpack(linkedWith, dir);
     }
 
     @ParameterizedTest

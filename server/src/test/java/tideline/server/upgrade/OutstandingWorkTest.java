@@ -15,7 +15,7 @@ import tideline.server.TestServer;
 
 /** This build takes over trains that a release left behind a backlog, without a store, or with a damaged log. */
 @ParameterizedClass
-@ValueSource(strings = {"0.3.0", "0.4.0"})
+@ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
 class OutstandingWorkTest {
     private static final String NOBODY = "127.0.0.1:1";
 

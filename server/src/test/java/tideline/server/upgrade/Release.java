@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import tideline.record.range.Scope;
 import tideline.server.Config;
 import tideline.server.Config.Security;
 import tideline.server.StartupException;
@@ -19,9 +20,6 @@ import tideline.sync.model.Role;
  * programs, and describes it. Once that is out, it is never made again: if a test of it fails, the fleet cannot be upgraded.
  */
 record Release(String name, Path root) {
-    /** The one that this build links with. */
-    static final String PREVIOUS = "0.4.0";
-
     /** The logs' writes arrived on the day of the recording, and must not have aged out since. */
     private static final Duration FOR_EVER = Duration.ofDays(100 * 365);
 
@@ -44,11 +42,22 @@ record Release(String name, Path root) {
 
     /** Runs this build on a folder such as {@code delta/train-1}. */
     TestServer serve(String folder, String... peers) throws StartupException {
+        return serve(folder, Scope.ALL, peers);
+    }
+
+    TestServer serve(String folder, Scope scope, String... peers) throws StartupException {
         Path data = root.resolve(folder);
         String replica = data.getFileName().toString();
         Role role = replica.startsWith("depot") ? Role.DEPOT : Role.TRAIN;
         var settings = new ReplicaSettings(replica, role, null, List.of(peers), "railway");
         return new TestServer(new Config(
-                settings, data, TestServer.ANY_PORT, TestServer.ANY_PORT, FOR_EVER, 1L << 30, Security.LOOPBACK_ONLY));
+                        settings,
+                        data,
+                        TestServer.ANY_PORT,
+                        TestServer.ANY_PORT,
+                        FOR_EVER,
+                        1L << 30,
+                        Security.LOOPBACK_ONLY)
+                .withScope(scope));
     }
 }
