@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Where a replica's HTTP API is, and how to be let in.
  *
  * @param token a bearer token, if the replica asks for one
- * @param authority a PEM file with the fleet's CA; without it, https trusts what the JDK trusts. A {@code revoked.pem}
- *     beside it is heeded.
+ * @param authority a PEM file with the fleet's CA, which needs https; without it, https trusts what the JDK trusts. A
+ *     {@code revoked.pem} beside it is heeded.
  * @param replica the name that its certificate must have. Every replica's is good for 127.0.0.1, so give it there.
  * @param revocations further PEM files that list revoked certificates, if they are there
  * @param certificate the only certificate that is accepted, whoever signed it and whichever hosts it names
@@ -31,13 +31,18 @@ public record Endpoint(
         if (hostOf(url) == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
             throw new IllegalArgumentException("'" + url + "' is not an address like http://127.0.0.1:7400");
         }
+        if (url.getScheme().equals("http") && (authority != null || certificate != null)) {
+            throw new IllegalArgumentException("'" + url
+                    + "' is plain HTTP, where no certificate is checked and a token goes in the clear."
+                    + " Write https://, or give no certificate to trust");
+        }
     }
 
     public Endpoint(URI url, @Nullable String token, @Nullable Path authority) {
         this(url, token, authority, null, List.of(), null);
     }
 
-    /** Takes a URL, or a bare {@code host:port} for plain HTTP. */
+    /** Takes a URL, or a bare {@code host:port}, which is plain HTTP until it is {@link #trusting} an authority. */
     public static Endpoint at(String address) {
         return new Endpoint(URI.create(address.contains("://") ? address : "http://" + address), null, null);
     }
@@ -46,8 +51,9 @@ public record Endpoint(
         return new Endpoint(url, token, authority, replica, revocations, certificate);
     }
 
+    /** With an authority, the endpoint speaks only HTTPS, whichever scheme it had. */
     public Endpoint trusting(@Nullable Path authority) {
-        return new Endpoint(url, token, authority, replica, revocations, certificate);
+        return new Endpoint(authority == null ? url : overTls(), token, authority, replica, revocations, certificate);
     }
 
     public Endpoint named(@Nullable String replica) {
@@ -58,13 +64,18 @@ public record Endpoint(
         return new Endpoint(url, token, authority, replica, revocations, certificate);
     }
 
+    /** With a certificate, the endpoint speaks only HTTPS, whichever scheme it had. */
     public Endpoint pinning(@Nullable X509Certificate certificate) {
-        return new Endpoint(url, token, authority, replica, revocations, certificate);
+        return new Endpoint(certificate == null ? url : overTls(), token, authority, replica, revocations, certificate);
     }
 
     /** The name or address in the URL, without its port. */
     public String host() {
         return Objects.requireNonNull(hostOf(url));
+    }
+
+    private URI overTls() {
+        return URI.create("https:" + url.getRawSchemeSpecificPart());
     }
 
     /** {@link URI#getHost} goes by RFC 2396, which allows no underscore. DNS does, and containers are often named so. */

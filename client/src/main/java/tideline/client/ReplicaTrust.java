@@ -27,7 +27,7 @@ final class ReplicaTrust {
 
     /** The library checks the host's name against the certificate. The JDK would refuse any name with an underscore. */
     static TlsSocketStrategy of(Endpoint endpoint) {
-        if (endpoint.url().getScheme().equals("http") && endpoint.authority() == null) {
+        if (endpoint.url().getScheme().equals("http")) {
             // Loading the JDK's trusted certificates takes a fifth of a short command's time.
             return (socket, host, port, attachment, context) -> {
                 throw new IOException("this client was made for plain HTTP");

@@ -40,7 +40,7 @@ final class ReplicaAccess {
     @Option(
             names = "--ca",
             paramLabel = "FILE",
-            description = "The fleet's ca.pem, for an https address. Default: TIDELINE_CA.")
+            description = "The fleet's ca.pem. With it the command speaks only HTTPS. Default: TIDELINE_CA.")
     private @Nullable Path authority;
 
     @Option(
@@ -63,21 +63,20 @@ final class ReplicaAccess {
         config = config != null
                 ? config
                 : variable.apply("TIDELINE_CONFIG").map(UserPath::of).orElse(null);
-        Endpoint given = Endpoint.at(Objects.requireNonNullElse(url, ServeCommand.DEFAULT_HTTP))
-                .withToken(token)
-                .trusting(authority);
+        Endpoint given = new Endpoint(
+                urlOf(Objects.requireNonNullElse(url, ServeCommand.DEFAULT_HTTP), authority != null), token, authority);
         return config == null ? given : completed(given, url, ConfigFile.read(config));
     }
 
     private Endpoint completed(Endpoint given, @Nullable String url, ConfigFile file) throws IOException {
-        String scheme = file.isOn("http-tls") || file.path("http-cert") != null ? "https://" : "http://";
-        Endpoint own = Endpoint.at(scheme + addressIn(file));
-        if (url != null && !given.host().equals(own.host())) {
+        boolean isTls = authority != null || file.isOn("http-tls") || file.path("http-cert") != null;
+        String ownAddress = addressIn(file).toString();
+        if (url != null && !given.host().equals(Endpoint.at(ownAddress).host())) {
             // The file says nothing of another machine, and its token must not be sent there.
             return given;
         }
         var completed = new Endpoint(
-                url == null ? own.url() : URI.create(url.contains("://") ? url : scheme + url),
+                urlOf(Objects.requireNonNullElse(url, ownAddress), isTls),
                 token == null ? strongestTokenIn(file) : token,
                 authority == null && file.isOn("http-tls") && file.path("tls") instanceof Path folder
                         ? folder.resolve("ca.pem")
@@ -90,6 +89,10 @@ final class ReplicaAccess {
         return token == null
                 ? completed.named(nameIn(file)).heeding(revocationsIn(file))
                 : completed.heeding(revocationsIn(file));
+    }
+
+    private static URI urlOf(String address, boolean isTls) {
+        return URI.create(address.contains("://") ? address : (isTls ? "https://" : "http://") + address);
     }
 
     private static X509Certificate leafOf(Path chain) throws IOException {

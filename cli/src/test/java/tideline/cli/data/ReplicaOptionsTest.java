@@ -1,6 +1,7 @@
 package tideline.cli.data;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -81,6 +82,28 @@ class ReplicaOptionsTest {
         Files.writeString(config, Files.readString(config).replace("0.0.0.0", "depot_1"));
         assertEquals(ADMIN, endpoint("--url=depot_1:7443").token());
         assertEquals(Endpoint.at("http://depot_2:7443"), endpoint("--url=depot_2:7443"));
+    }
+
+    @Test
+    void anAuthorityMeansHttps() throws IOException {
+        var variables = Map.of("TIDELINE_URL", "depot-2:7443", "TIDELINE_CA", AUTHORITY.toString());
+        assertEquals(
+                "https://depot-2:7443", new ReplicaOptions().endpoint(variables).toString());
+        assertEquals(
+                "https://depot-2:7443",
+                endpoint("--url=depot-2:7443", "--ca=" + AUTHORITY).toString());
+        assertEquals(
+                "https://depot_2:7443/a%20b",
+                Endpoint.at("depot_2:7443/a%20b").trusting(AUTHORITY).toString());
+
+        Files.writeString(config, "http = 127.0.0.1:7400");
+        assertEquals("https://127.0.0.1:7400", endpoint("--ca=" + AUTHORITY).toString());
+    }
+
+    @Test
+    void plainHttpIsRefusedBesideAnAuthority() {
+        assertThrows(IllegalArgumentException.class, () -> endpoint("--url=http://depot-2:7443", "--ca=" + AUTHORITY));
+        assertThrows(IllegalArgumentException.class, () -> endpoint("--url=http://127.0.0.1:7443"));
     }
 
     private Endpoint endpoint(String... flags) throws IOException {
