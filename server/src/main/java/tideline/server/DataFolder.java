@@ -163,9 +163,15 @@ public final class DataFolder implements Closeable {
         return path.resolve("files");
     }
 
-    /** Makes it if it is not there. */
+    /** Makes it if it is not there. If the disk refuses that, each upload tries again, since records must go on. */
     public FileFolder openFiles() {
-        return new FileFolder(new FileDisk(files()), name -> new FileDisk(files().resolve(name)));
+        FileDisk top;
+        try {
+            top = new FileDisk(files());
+        } catch (UncheckedIOException | DiskFullException _) {
+            top = FileDisk.optional(files());
+        }
+        return new FileFolder(top, name -> new FileDisk(files().resolve(name)));
     }
 
     public Path outbox() {

@@ -5,9 +5,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,6 +26,8 @@ public final class MemoryDisk implements Disk {
     private final Map<String, Inode> visible = new TreeMap<>();
     private final Map<String, Inode> durable = new TreeMap<>();
     private final Map<Inode, Long> unreadable = new HashMap<>();
+    private final Set<Inode> healedByWriting = new HashSet<>();
+    private final Map<Inode, UncheckedIOException> unopenable = new HashMap<>();
     private final List<Consumer<Map<String, Inode>>> unsynced = new ArrayList<>();
     private LongSupplier capacity = () -> Long.MAX_VALUE;
     private long changesUntilPowerCut = Long.MAX_VALUE;
@@ -103,6 +107,17 @@ public final class MemoryDisk implements Disk {
         unreadable.put(existing(name), offset);
     }
 
+    /** Likewise, until that byte is written again. */
+    public synchronized void refuseReadsUntilWritten(String name, long offset) {
+        refuseReadsAt(name, offset);
+        healedByWriting.add(existing(name));
+    }
+
+    /** From now on the file cannot be opened to read. */
+    public synchronized void refuseOpening(String name, UncheckedIOException failure) {
+        unopenable.put(existing(name), failure);
+    }
+
     /** The next write to a file whose name has this in it fails, as on a bad sector. */
     public synchronized void failNextWriteTo(String namePart) {
         failingName = namePart;
@@ -115,6 +130,8 @@ public final class MemoryDisk implements Disk {
 
     public synchronized void stopRefusingReads() {
         unreadable.clear();
+        healedByWriting.clear();
+        unopenable.clear();
     }
 
     /** An independent disk that durably holds what this one shows. */
@@ -161,6 +178,9 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public synchronized @Nullable File openToRead(String name) {
+        if (unopenable.get(visible.get(name)) instanceof UncheckedIOException failure) {
+            throw failure;
+        }
         return visible.containsKey(name) ? new Handle(existing(name)) : null;
     }
 
@@ -263,6 +283,12 @@ public final class MemoryDisk implements Disk {
                 inode.write((int) offset, Arrays.copyOf(bytes, Math.clamp(room, 0, bytes.length)));
                 if (room < bytes.length) {
                     throw new DiskFullException("the simulated disk is full");
+                }
+                if (unreadable.get(inode) instanceof Long bad
+                        && bad >= offset
+                        && bad < offset + bytes.length
+                        && healedByWriting.remove(inode)) {
+                    unreadable.remove(inode);
                 }
             }
         }

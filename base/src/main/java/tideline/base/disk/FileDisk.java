@@ -128,7 +128,9 @@ public final class FileDisk implements Disk {
 
     @Override
     public long usableBytes() {
-        return folder.toFile().getUsableSpace();
+        return (isOptional && !Files.isDirectory(folder) ? folder.resolveSibling("") : folder)
+                .toFile()
+                .getUsableSpace();
     }
 
     @Override

@@ -24,7 +24,10 @@ import tideline.files.host.FileEnvironment;
  * before anything is asked about it. On the loop.
  */
 public final class FileCatalog {
-    private static final int SURVEY_STEP_CHUNKS = 16;
+    /** A chunk counts as bad once the disk has refused it for so long. */
+    private static final long REFUSAL_MILLIS = 3_000;
+
+    private static final long FIRST_REREAD_MILLIS = 25;
 
     /** A start counts so many copies before the replica answers, and any others afterwards. */
     private static final int COUNTED_AT_START = 200_000;
@@ -48,10 +51,12 @@ public final class FileCatalog {
     public FileCatalog(FileEnvironment env, FileFolder folder, long keepFreeBytes) {
         this.env = env;
         lane = new FileLane(env, folder, keepFreeBytes);
-        loaded = new LoadedFiles(env, lane, this::onFound);
+        loaded = new LoadedFiles(lane, this::onFound);
         countMillis = env.nowMillis();
         FileTally tally = lane.tally();
         try {
+            lane.listGroupsNow();
+            lane.deleteDraftsNow();
             while (!tally.isComplete() && tally.count() < COUNTED_AT_START) {
                 noteCounted(lane.listNow(tally.nextUncounted(0)));
             }
@@ -75,7 +80,7 @@ public final class FileCatalog {
         disposableToLoad.clear();
         if (!isCounting && env.nowMillis() >= countMillis && !tally().isComplete()) {
             countMillis = env.nowMillis() + RECOUNT_MILLIS;
-            countFrom(0);
+            count();
         }
     }
 
@@ -130,31 +135,30 @@ public final class FileCatalog {
         return copy;
     }
 
-    /** Gives nothing if the chunk proves bad, and the copy is then no longer whole. */
+    /** Gives nothing if the chunk proves bad, and the copy is then no longer whole. It waits for a refusal to pass. */
     public void read(LocalCopy copy, int chunk, Consumer<Optional<byte[]>> then) {
         Runnable unpin = pin(copy.id());
         boolean wasThoughtSound = copy.has(chunk);
-        lane.read(copy, chunk, found -> {
+        readUntil(env.nowMillis() + (wasThoughtSound ? REFUSAL_MILLIS : 0), FIRST_REREAD_MILLIS, copy, chunk, found -> {
             if (found.isEmpty() && wasThoughtSound) {
-                doubt(copy);
+                // It is surveyed before it is used again, and keeps its other chunks.
+                relabel(copy, copy.kind.isDisposable() ? PARTIAL : DAMAGED);
             }
             unpin.run();
             then.accept(found);
         });
     }
 
-    /** Has the copy surveyed before it is used again. A train's cached copy is simply deleted. */
-    public void doubt(LocalCopy copy) {
-        if (copy.kind.isDisposable()) {
-            delete(copy);
-        } else {
-            relabel(copy, DAMAGED);
-        }
+    /** Finds out which chunks of a copy are sound, and makes its list of hashes again if only that is bad. */
+    public void survey(LocalCopy copy, Runnable then) {
+        new CopySurvey(env, this, copy, then).start();
     }
 
-    /** Finds out which chunks of a copy are sound, a few at a time. */
-    public void survey(LocalCopy copy, Runnable then) {
-        survey(copy, 0, new BitSet(), then);
+    /** Has the copy surveyed again if the disk refused a part of it, and may have recovered by now. */
+    public void expireSurvey(LocalCopy copy) {
+        if (copy.resurveyMillis instanceof Long dueMillis && env.nowMillis() >= dueMillis) {
+            copy.forgetSurvey();
+        }
     }
 
     /** Adds a chunk, which the caller has checked, to a copy that is not whole. */
@@ -163,9 +167,12 @@ public final class FileCatalog {
             then.accept(copy.kind.isWhole());
             return;
         }
+        copy.hasUnsyncedChunks = true;
         lane.write(copy, chunk, contents, isWritten -> {
             if (!isWritten) {
                 forgetChunks(copy);
+            } else if (chunk == FileId.HASH_LIST && copy.awaitsHashList) {
+                copy.forgetSurvey();
             } else if (copy.sound != null) {
                 copy.sound.set(chunk);
             }
@@ -180,6 +187,7 @@ public final class FileCatalog {
                     && holds(copy)
                     && copy.firstMissingChunk() > copy.id().lastChunk();
             if (isWhole) {
+                copy.hasUnsyncedChunks = false;
                 setKind(copy, kind);
             } else {
                 forgetChunks(copy);
@@ -255,6 +263,15 @@ public final class FileCatalog {
         return lane;
     }
 
+    private void count() {
+        if (tally().knowsGroups()) {
+            countFrom(0);
+        } else {
+            isCounting = true;
+            lane.listGroups(_ -> countFrom(0));
+        }
+    }
+
     private void countFrom(int first) {
         int group = tally().nextUncounted(first);
         isCounting = group >= 0;
@@ -273,35 +290,36 @@ public final class FileCatalog {
         }
     }
 
-    private void survey(LocalCopy copy, int first, BitSet sound, Runnable then) {
-        int last = Math.min(copy.id().lastChunk(), first + SURVEY_STEP_CHUNKS);
-        lane.check(copy, first, last, found -> {
-            sound.or(found);
-            // The other chunks can be judged only by a sound list.
-            if (last < copy.id().lastChunk() && sound.get(FileId.HASH_LIST)) {
-                survey(copy, last + 1, sound, then);
+    private void readUntil(
+            long untilMillis, long pauseMillis, LocalCopy copy, int chunk, Consumer<Optional<byte[]>> then) {
+        lane.inspect(copy, (reader, name) -> Optional.ofNullable(reader.read(name, chunk)), answer -> {
+            if (answer.isEmpty() && env.nowMillis() < untilMillis) {
+                env.loop().schedule(pauseMillis, () -> readUntil(untilMillis, 2 * pauseMillis, copy, chunk, then));
             } else {
-                copy.sound = sound.get(FileId.HASH_LIST) ? sound : new BitSet();
-                then.run();
+                then.accept(answer.orElse(Optional.empty()));
             }
         });
     }
 
-    /** After a failed sync, a chunk may read as sound and yet not be on the disk. */
+    /** After a failed sync, a chunk that was written may read as sound and yet not be on the disk. */
     private void forgetChunks(LocalCopy copy) {
+        copy.forgetSurvey();
         copy.sound = new BitSet();
+        if (!copy.hasUnsyncedChunks) {
+            copy.resurveyMillis = env.nowMillis() + RETRY_MILLIS;
+        }
         if (copy.kind.isDisposable()) {
             delete(copy);
         }
     }
 
-    private boolean mayChange(LocalCopy copy) {
+    boolean mayChange(LocalCopy copy) {
         return holds(copy) && !copy.isBeingUploaded();
     }
 
     private void setKind(LocalCopy copy, CopyKind kind) {
         copy.kind = kind;
-        copy.sound = null;
+        copy.forgetSurvey();
         loaded.set(copy.id(), copy);
         announce(copy);
     }

@@ -3,20 +3,22 @@ package tideline.files.catalog;
 import static tideline.files.content.CopyKind.DAMAGED;
 import static tideline.files.content.CopyKind.PARTIAL;
 
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import tideline.base.disk.Disk;
 import tideline.base.disk.DiskFullException;
+import tideline.base.disk.ReadRefusedException;
 import tideline.files.content.CopyKind;
 import tideline.files.content.CopyName;
-import tideline.files.content.FileChunks;
 import tideline.files.content.FileDraft;
 import tideline.files.content.FileFolder;
 import tideline.files.content.FileId;
@@ -31,32 +33,50 @@ final class FileLane {
     private final FileEnvironment env;
     private final FileFolder folder;
     private final Disk disk;
+    private final ChunkReader reader;
     private final long keepFreeBytes;
-    private final FileTally tally;
+    private final FileTally tally = new FileTally();
 
     /** The groups whose names are durable. A process that was killed may have renamed a copy, and not have synced that. */
     private final BitSet synced = new BitSet();
 
-    /** Blocks while it deletes what a crash has left of uploads. */
     FileLane(FileEnvironment env, FileFolder folder, long keepFreeBytes) {
         this.env = env;
         this.folder = folder;
         this.keepFreeBytes = keepFreeBytes;
         disk = folder.top();
-        disk.list().stream().filter(name -> name.endsWith(FileDraft.SUFFIX)).forEach(disk::delete);
-        tally = new FileTally(folder.groups());
-        if (!tally.isComplete()) {
-            disk.syncFolder();
-        }
+        reader = new ChunkReader(disk);
     }
 
     FileTally tally() {
         return tally;
     }
 
-    /** Gives the kind of the file's copy, if there is one. A copy that cannot be looked for counts as damaged. */
-    void find(FileId id, Consumer<Optional<CopyKind>> then) {
-        attempt(() -> findNow(id), found -> then.accept(found.orElse(Optional.of(DAMAGED))));
+    /** Deletes what a crash has left of uploads, so it must come before any begins. */
+    void deleteDraftsNow() {
+        disk.list().stream().filter(name -> name.endsWith(FileDraft.SUFFIX)).forEach(disk::delete);
+    }
+
+    void listGroups(Consumer<Boolean> then) {
+        env.runRetryable("looking for files", this::listGroupsNow, then);
+    }
+
+    void listGroupsNow() {
+        List<Integer> groups = folder.groups();
+        if (!groups.isEmpty()) {
+            disk.syncFolder();
+        }
+        tally.noteGroups(groups);
+    }
+
+    /** Gives the file's copy, if there is one. If the disk cannot say, it gives a damaged one, and looks again at each use. */
+    void find(FileId id, Consumer<Optional<LocalCopy>> then) {
+        attempt(() -> findNow(id), found -> {
+            Optional<LocalCopy> copy =
+                    found.orElse(Optional.of(DAMAGED)).map(kind -> new LocalCopy(id, kind, env.nowMillis()));
+            copy.ifPresent(made -> made.isUnlocated = found.isEmpty());
+            then.accept(copy);
+        });
     }
 
     void list(int group, Consumer<Optional<List<CopyName>>> then) {
@@ -72,18 +92,34 @@ final class FileLane {
         return names;
     }
 
-    void read(LocalCopy copy, int chunk, Consumer<Optional<byte[]>> then) {
-        env.loop()
-                .offload(Lane.FILES, () -> Optional.ofNullable(FileChunks.read(disk, copy.nameOnDisk(), chunk)), then);
+    /** Gives nothing if the disk refuses, which is not reported since the reader tries again. */
+    <T> void inspect(LocalCopy copy, BiFunction<ChunkReader, CopyName, T> reading, Consumer<Optional<T>> then) {
+        Supplier<Optional<T>> work = () -> {
+            try {
+                return Optional.of(reading.apply(reader, locate(copy)));
+            } catch (UncheckedIOException | DiskFullException _) {
+                return Optional.empty();
+            }
+        };
+        env.loop().offload(Lane.FILES, work, then);
     }
 
-    void check(LocalCopy copy, int first, int last, Consumer<BitSet> then) {
-        env.loop().offload(Lane.FILES, () -> FileChunks.soundAmong(disk, copy.nameOnDisk(), first, last), then);
+    /** The old list is cut off first, so that the new one does not depend on a bad sector. */
+    void replaceHashList(LocalCopy copy, byte[] hashList, Consumer<Boolean> then) {
+        Runnable work = () -> {
+            reader.remember(copy.id(), hashList);
+            try (Disk.File file = open(copy)) {
+                file.truncate(copy.id().offsetOf(FileId.HASH_LIST));
+                file.write(copy.id().offsetOf(FileId.HASH_LIST), hashList);
+                file.sync();
+            }
+        };
+        run(work, then);
     }
 
     void write(LocalCopy copy, int chunk, byte[] bytes, Consumer<Boolean> then) {
         Runnable work = () -> {
-            if (copy.nameOnDisk().kind().isDisposable() && spareBytes() < bytes.length) {
+            if (locate(copy).kind().isDisposable() && spareBytes() < bytes.length) {
                 throw new DiskFullException("the rest of the disk is for records");
             }
             try (Disk.File file = open(copy)) {
@@ -112,7 +148,7 @@ final class FileLane {
     void install(String draft, LocalCopy copy, Consumer<Boolean> then) {
         Runnable work = () -> {
             folder.subfolder(copy.id().group());
-            disk.rename(draft, copy.nameOnDisk().path());
+            disk.rename(draft, locate(copy).path());
             noteOnDisk(copy);
             renameDurably(copy, CopyKind.UNSENT);
         };
@@ -122,8 +158,9 @@ final class FileLane {
     /** A crash may undo this, or a deletion, and the work that led to it is then done again. */
     void rename(LocalCopy copy, CopyKind kind, Consumer<Boolean> then) {
         Runnable work = () -> {
-            if (kind == DAMAGED) {
-                // The damage may be that somebody has deleted it.
+            CopyName name = locate(copy);
+            if (!kind.isWhole() && !listNow(copy.id().group()).contains(name)) {
+                // The damage is that somebody has deleted it.
                 open(copy).close();
                 listNow(copy.id().group());
             }
@@ -134,9 +171,10 @@ final class FileLane {
 
     void delete(LocalCopy copy) {
         Runnable work = () -> {
+            CopyName name = locate(copy);
             if (copy.kindOnDisk != null) {
-                disk.delete(copy.nameOnDisk().path());
-                tally.move(copy.nameOnDisk(), null);
+                disk.delete(name.path());
+                tally.move(name, null);
             }
         };
         run(work, _ -> {});
@@ -145,6 +183,14 @@ final class FileLane {
     /** Negative if less is free than records should have. */
     void measureSpareBytes(LongConsumer then) {
         env.loop().offload(Lane.FILES, this::spareBytes, then::accept);
+    }
+
+    private CopyName locate(LocalCopy copy) {
+        if (copy.isUnlocated) {
+            copy.kindOnDisk = findNow(copy.id()).orElse(null);
+            copy.isUnlocated = false;
+        }
+        return copy.nameOnDisk();
     }
 
     private Optional<CopyKind> findNow(FileId id) {
@@ -161,6 +207,9 @@ final class FileLane {
     private boolean exists(CopyName name) {
         try (Disk.File file = disk.openToRead(name.path())) {
             return file != null;
+        } catch (ReadRefusedException _) {
+            // A copy that will not open must still be found, so that it can be counted as damaged.
+            return folder.copiesIn(name.id().group()).contains(name);
         }
     }
 
@@ -179,8 +228,7 @@ final class FileLane {
     }
 
     private Disk.File open(LocalCopy copy) {
-        Disk.File file =
-                folder.subfolder(copy.id().group()).open(copy.nameOnDisk().toString());
+        Disk.File file = folder.subfolder(copy.id().group()).open(locate(copy).toString());
         noteOnDisk(copy);
         return file;
     }

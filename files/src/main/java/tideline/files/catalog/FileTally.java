@@ -43,15 +43,16 @@ public final class FileTally {
     private final SortedMap<Integer, Sums> groups = new TreeMap<>();
     private final Sums total = new Sums();
     private final BitSet uncounted = new BitSet();
+    private boolean knowsGroups;
 
-    /** @param onDisk the groups that may have copies, each of which must yet be counted */
-    FileTally(List<Integer> onDisk) {
-        onDisk.forEach(uncounted::set);
+    /** Until then, any group may have copies that {@link #groupsWith} does not lead to. */
+    public synchronized boolean knowsGroups() {
+        return knowsGroups;
     }
 
     /** Until then, the figures leave out some groups. */
     public synchronized boolean isComplete() {
-        return uncounted.isEmpty();
+        return knowsGroups && uncounted.isEmpty();
     }
 
     public synchronized long count() {
@@ -86,8 +87,14 @@ public final class FileTally {
         return found.stream().boxed().toList();
     }
 
+    /** @param onDisk the groups that may have copies, each of which must yet be counted */
+    synchronized void noteGroups(List<Integer> onDisk) {
+        onDisk.forEach(uncounted::set);
+        knowsGroups = true;
+    }
+
     synchronized boolean isCounted(int group) {
-        return !uncounted.get(group);
+        return knowsGroups && !uncounted.get(group);
     }
 
     /** Negative if there is none. */
@@ -97,7 +104,7 @@ public final class FileTally {
 
     synchronized boolean mayHave(CopyName copy) {
         int group = copy.id().group();
-        return uncounted.get(group)
+        return !isCounted(group)
                 || (groups.get(group) instanceof Sums sums
                         && sums.counts[copy.kind().ordinal()] > 0);
     }

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tideline.base.Invariant;
 import tideline.files.content.FileId;
-import tideline.files.host.FileEnvironment;
 
 /**
  * The files whose state is in memory: those in use, and those of which there is a disposable copy. Any other is looked up
@@ -29,14 +28,12 @@ final class LoadedFiles {
         int pins;
     }
 
-    private final FileEnvironment env;
     private final FileLane lane;
     private final Consumer<LocalCopy> onFound;
     private final Map<FileId, Entry> entries = new HashMap<>();
     private Set<FileId> perhapsUnused = new HashSet<>();
 
-    LoadedFiles(FileEnvironment env, FileLane lane, Consumer<LocalCopy> onFound) {
-        this.env = env;
+    LoadedFiles(FileLane lane, Consumer<LocalCopy> onFound) {
         this.lane = lane;
         this.onFound = onFound;
     }
@@ -100,9 +97,9 @@ final class LoadedFiles {
         List<Runnable> waiting = new ArrayList<>(List.of(then));
         entry.waiting = waiting;
         entries.put(id, entry);
-        lane.find(id, kind -> {
+        lane.find(id, copy -> {
             entry.waiting = null;
-            set(id, kind.map(found -> new LocalCopy(id, found, env.nowMillis())).orElse(null));
+            set(id, copy.orElse(null));
             if (entry.copy != null) {
                 onFound.accept(entry.copy);
             }

@@ -17,9 +17,22 @@ public final class LocalCopy {
     @Nullable
     CopyKind kindOnDisk;
 
+    /** The disk failed when it was looked for, so the last field is a guess. Only the lane uses it. */
+    boolean isUnlocated;
+
     /** Of a copy that is not whole, the chunks that are sound. Null until they have been surveyed. */
     @Nullable
     BitSet sound;
+
+    /** From when another survey is worth making, if the disk refused a part of the last. */
+    @Nullable
+    Long resurveyMillis;
+
+    /** The last survey had no list of hashes to judge the other chunks by. */
+    boolean awaitsHashList;
+
+    /** Whether a chunk has been written since the copy was last synced. */
+    boolean hasUnsyncedChunks;
 
     /** Uploads of these bytes whose writes have yet to be saved or refused. Meanwhile nothing else changes the copy. */
     int uploads;
@@ -63,6 +76,11 @@ public final class LocalCopy {
         return !kind.isWhole() && sound == null;
     }
 
+    /** Whether chunks that count as missing may be sound, since the disk has only refused them. */
+    public boolean mayHaveMore() {
+        return resurveyMillis != null;
+    }
+
     public boolean has(int chunk) {
         return kind.isWhole() || (sound != null && sound.get(chunk));
     }
@@ -70,6 +88,12 @@ public final class LocalCopy {
     /** Beyond the last chunk if it has them all. */
     public int firstMissingChunk() {
         return kind.isWhole() ? id.lastChunk() + 1 : sound == null ? 0 : sound.nextClearBit(0);
+    }
+
+    void forgetSurvey() {
+        sound = null;
+        resurveyMillis = null;
+        awaitsHashList = false;
     }
 
     CopyName nameOnDisk() {

@@ -6,11 +6,11 @@ public enum CopyKind {
     UNSENT,
     /** One of the copies that the depots keep for the fleet. */
     KEPT,
-    /** Was one of those two, and has a bad chunk. Its other chunks still serve. */
+    /** Was one of those two, and has a bad chunk. Its other chunks still serve. Once it is repaired it counts as unsent. */
     DAMAGED,
     /** A train's copy of a file that depots keep. */
     CACHED,
-    /** The chunks that have been fetched so far, which may not be durable. */
+    /** The chunks that have been fetched so far, which may not be durable, or a cached copy that has a bad chunk. */
     PARTIAL;
 
     public boolean isWhole() {

@@ -3,9 +3,8 @@ package tideline.files.content;
 import static tideline.files.content.FileId.HASH_BYTES;
 import static tideline.files.content.FileId.HASH_LIST;
 
-import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.Checksums;
 import tideline.base.disk.Disk;
@@ -24,32 +23,35 @@ public final class FileChunks {
     }
 
     /**
-     * Null if the chunk is missing, unreadable or wrong. It is checked against the stored list, so a reader must also
-     * read chunk 0, which checks that list against the root.
+     * Null if it is missing or wrong. Like {@link #read}, it throws if the disk refuses, which says nothing of the bytes.
      */
-    public static byte @Nullable [] read(Disk disk, CopyName name, int chunk) {
+    public static byte @Nullable [] readHashList(Disk disk, CopyName name) {
+        return read(disk, name, HASH_LIST, new byte[0]);
+    }
+
+    /**
+     * Null if the chunk is missing or wrong.
+     *
+     * @param hashList as for {@link #isSound}. The list that lies beside the chunk could be another file's, with it.
+     */
+    public static byte @Nullable [] read(Disk disk, CopyName name, int chunk, byte[] hashList) {
+        byte[] bytes = readUnchecked(disk, name, chunk);
+        return bytes != null && isSound(name.id(), chunk, bytes, hashList) ? bytes : null;
+    }
+
+    /** Null if some of the chunk is missing. */
+    public static byte @Nullable [] readUnchecked(Disk disk, CopyName name, int chunk) {
         FileId id = name.id();
         try (Disk.File file = disk.openToRead(name.path())) {
-            if (file == null) {
-                return null;
-            }
-            byte[] bytes = file.read(id.offsetOf(chunk), id.lengthOf(chunk));
-            byte[] hash = chunk == HASH_LIST
-                    ? id.root()
-                    : file.read(id.offsetOf(HASH_LIST) + (chunk - 1L) * HASH_BYTES, HASH_BYTES);
-            return bytes.length == id.lengthOf(chunk) && hasHash(bytes, hash) ? bytes : null;
-        } catch (UncheckedIOException _) {
-            return null;
+            byte[] bytes = file == null ? null : file.read(id.offsetOf(chunk), id.lengthOf(chunk));
+            return bytes != null && bytes.length == id.lengthOf(chunk) ? bytes : null;
         }
     }
 
-    /** Those of the chunks from {@code first} through {@code last} that can be {@link #read}. */
-    public static BitSet soundAmong(Disk disk, CopyName name, int first, int last) {
-        var sound = new BitSet();
-        for (int chunk = first; chunk <= last; chunk++) {
-            sound.set(chunk, read(disk, name, chunk) != null);
-        }
-        return sound;
+    public static boolean areAllSound(Disk disk, CopyName name) {
+        return readHashList(disk, name) instanceof byte[] hashList
+                && IntStream.rangeClosed(1, name.id().lastChunk())
+                        .allMatch(chunk -> read(disk, name, chunk, hashList) != null);
     }
 
     private static boolean hasHash(byte[] bytes, byte[] hash) {

@@ -48,7 +48,7 @@ public final class FileHasher {
     }
 
     /** Whole only after {@link #finish}. */
-    byte[] hashList() {
+    public byte[] hashList() {
         return hashList.toBytes();
     }
 }

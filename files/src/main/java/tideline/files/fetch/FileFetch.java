@@ -70,6 +70,7 @@ final class FileFetch {
     private boolean wantsWhole;
     private boolean isWorthCaching;
     private boolean hasSoughtRoom;
+    private boolean isStoringRefused;
     private boolean isWaiting;
     private long progressMillis;
 
@@ -92,7 +93,7 @@ final class FileFetch {
         // A glance at a large file should not evict all the others.
         isWorthCaching |= 2 * (lastChunk - chunk + 1) > id.lastChunk();
         readAhead.set(chunk, Math.min(lastChunk, chunk + ChunkMemory.READ_AHEAD_CHUNKS) + 1);
-        advance();
+        onDemand();
     }
 
     /** Returns the way to stop waiting, which does not stop the fetch. */
@@ -108,7 +109,7 @@ final class FileFetch {
         hasSoughtRoom &= wantsWhole;
         wantsWhole = true;
         awaitingWhole.add(then);
-        advance();
+        onDemand();
         return () -> awaitingWhole.remove(then);
     }
 
@@ -132,6 +133,13 @@ final class FileFetch {
                 && readers.isEmpty()
                 && asked.isEmpty()
                 && (source == null || env.nowMillis() - progressMillis > IDLE_MILLIS);
+    }
+
+    private void onDemand() {
+        if (source == null && !isWaiting && catalog.get(id) instanceof LocalCopy copy) {
+            catalog.expireSurvey(copy);
+        }
+        advance();
     }
 
     private void advance() {
@@ -160,6 +168,8 @@ final class FileFetch {
                 hashList = list.orElse(null);
                 then.run();
             }));
+        } else if (isStoringRefused && !wantsWhole) {
+            serveFromMemory(copy::has);
         } else {
             askForMore(
                     copy::has,
@@ -186,15 +196,20 @@ final class FileFetch {
             return;
         }
         endWhole(REFUSED);
+        serveFromMemory(_ -> false);
+    }
+
+    private void serveFromMemory(IntPredicate isOnDisk) {
         IntPredicate isInMemory = chunk -> inMemory(chunk) != null;
         for (Reader reader : takeReaders(isInMemory)) {
             tell(reader.then(), FileReply.of(Objects.requireNonNull(inMemory(reader.chunk()))));
         }
-        askForMore(isInMemory, readAhead.stream());
+        askForMore(isInMemory.or(isOnDisk), readAhead.stream());
     }
 
     private void complete(LocalCopy copy) {
-        CopyKind kind = env.isDepot() ? CopyKind.KEPT : copy.kind().isDisposable() ? CopyKind.CACHED : CopyKind.UNSENT;
+        // A damaged copy's name does not say whether it had been delivered, so it is delivered again.
+        CopyKind kind = !copy.kind().isDisposable() ? CopyKind.UNSENT : env.isDepot() ? CopyKind.KEPT : CopyKind.CACHED;
         await(then -> catalog.complete(copy, kind, isWhole -> {
             endWhole(isWhole ? HELD : REFUSED);
             then.run();
@@ -232,7 +247,7 @@ final class FileFetch {
                 wideSearchMillis = env.nowMillis() + WIDE_SEARCH_PAUSE_MILLIS;
             }
             hasSoughtRoom = false;
-            fail(outcome);
+            fail(catalog.get(id) instanceof LocalCopy copy && copy.mayHaveMore() ? UNREACHABLE : outcome);
             then.run();
         };
         if (source != null) {
@@ -291,7 +306,10 @@ final class FileFetch {
         };
         if (catalog.get(id) instanceof LocalCopy copy) {
             tools.cache().trim();
-            catalog.store(copy, chunk, bytes, onStored);
+            catalog.store(copy, chunk, bytes, isStored -> {
+                isStoringRefused = !isStored && catalog.holds(copy);
+                onStored.accept(isStored);
+            });
         } else {
             onStored.accept(false);
         }

@@ -2,7 +2,9 @@ package tideline.files.content;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
@@ -13,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.base.bytes.Checksums;
+import tideline.base.disk.ReadRefusedException;
 import tideline.testkit.MemoryDisk;
 
 class FileDraftTest {
@@ -35,7 +38,7 @@ class FileDraftTest {
 
         var read = new ByteArrayOutputStream();
         for (int chunk = 1; chunk <= name.id().lastChunk(); chunk++) {
-            read.writeBytes(FileChunks.read(disk, name, chunk));
+            read.writeBytes(FileChunks.read(disk, name, chunk, FileChunks.readHashList(disk, name)));
         }
         assertArrayEquals(bytes, read.toByteArray());
     }
@@ -45,14 +48,18 @@ class FileDraftTest {
         CopyName name = store(randomBytes(4096), 4096);
         disk.flipBit(name.path(), 1024);
         disk.refuseReadsAt(name.path(), 4095);
-        assertEquals("{0, 1, 3}", FileChunks.soundAmong(disk, name, 0, 4).toString());
+        byte[] hashList = FileChunks.readHashList(disk, name);
+        assertNotNull(FileChunks.read(disk, name, 1, hashList));
+        assertNull(FileChunks.read(disk, name, 2, hashList));
+        assertNotNull(FileChunks.read(disk, name, 3, hashList));
+        assertThrows(ReadRefusedException.class, () -> FileChunks.read(disk, name, 4, hashList));
     }
 
     @Test
     void anotherFileUnderTheNameFailsAtItsListOfHashes() {
         CopyName name = store(randomBytes(4096), 4096);
         disk.rename(store(new byte[4096], 4096).path(), name.path());
-        assertNull(FileChunks.read(disk, name, FileId.HASH_LIST));
+        assertNull(FileChunks.readHashList(disk, name));
     }
 
     private CopyName store(byte[] bytes, int pieceBytes) {

@@ -1,11 +1,14 @@
 package tideline.server.offline;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.disk.Disk;
 import tideline.base.disk.FileDisk;
@@ -89,19 +92,29 @@ public record Verification(long loggedWrites, long storedRecords, long files, Sc
     /** Returns how many it has read. */
     private static long inspectFiles(FileFolder files, List<String> problems) {
         long count = 0;
-        for (int group : files.groups()) {
-            for (CopyName copy : files.copiesIn(group)) {
+        for (int group : readOrNote("files/", files::groups, problems).orElse(List.of())) {
+            for (CopyName copy : readOrNote("a folder in files/", () -> files.copiesIn(group), problems)
+                    .orElse(List.of())) {
                 if (copy.kind() != CopyKind.PARTIAL) {
                     count++;
-                    int last = copy.id().lastChunk();
-                    if (FileChunks.soundAmong(files.top(), copy, 0, last).cardinality() <= last) {
-                        problems.add(
-                                "files/" + copy.path() + " is damaged, and will be repaired if a peer has the file");
+                    String path = "files/" + copy.path();
+                    if (!readOrNote(path, () -> FileChunks.areAllSound(files.top(), copy), problems)
+                            .orElse(true)) {
+                        problems.add(path + " is damaged, and will be repaired if a peer has the file");
                     }
                 }
             }
         }
         return count;
+    }
+
+    private static <T> Optional<T> readOrNote(String what, Supplier<T> reading, List<String> problems) {
+        try {
+            return Optional.of(reading.get());
+        } catch (UncheckedIOException refusal) {
+            problems.add(what + " cannot be read: " + refusal.getMessage());
+            return Optional.empty();
+        }
     }
 
     private static void inspectOutbox(DataFolder folder, Lineage lineage, List<String> problems) {

@@ -1,5 +1,6 @@
 package tideline.simulator.world;
 
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -59,11 +60,7 @@ public final class FileAudit {
     /** The machines that have a sound copy which is not disposable. */
     public Set<Machine> soundKeepersOf(FileId id) {
         return machines.stream()
-                .filter(machine -> keptAt(machine, id)
-                        .anyMatch(name ->
-                                FileChunks.soundAmong(machine.fileFolder().top(), name, 0, id.lastChunk())
-                                                .cardinality()
-                                        > id.lastChunk()))
+                .filter(machine -> keptAt(machine, id).anyMatch(name -> isSound(machine, name)))
                 .collect(Collectors.toSet());
     }
 
@@ -135,6 +132,14 @@ public final class FileAudit {
     private void noteIfLastSoundCopy(Machine loser, FileId id) {
         if (soundKeepersOf(id).stream().allMatch(loser::equals)) {
             beyondSaving.add(id);
+        }
+    }
+
+    private static boolean isSound(Machine machine, CopyName name) {
+        try {
+            return FileChunks.areAllSound(machine.fileFolder().top(), name);
+        } catch (UncheckedIOException _) {
+            return false;
         }
     }
 

@@ -58,11 +58,10 @@ public record FileReads(BlockingFiles files, RecordReads reads, Lineage lineage)
         ByteRange range = Objects.requireNonNullElse(part, new ByteRange(0, id.sizeBytes()));
 
         boolean hasBody = range.until() > 0 && !request.method().equals("HEAD");
+        // Even an answer with no body says whether the file can be had.
         byte[] first = hasBody
                 ? read(file, id.chunkAt(range.from()), id.chunkAt(range.until() - 1), deadlineNanos, call)
-                : new byte[0];
-        // That chunk was checked against the list of hashes, and this checks the list against the reference.
-        read(file, FileId.HASH_LIST, FileId.HASH_LIST, hasBody ? laterDeadline(call) : deadlineNanos, call);
+                : read(file, FileId.HASH_LIST, FileId.HASH_LIST, deadlineNanos, call);
 
         Response response = MediaTypes.serve(
                         part == null ? 200 : 206, file.reference().type(), out -> send(file, range, first, call, out))

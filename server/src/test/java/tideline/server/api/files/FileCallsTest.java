@@ -247,6 +247,21 @@ class FileCallsTest {
     }
 
     @Test
+    void aReplicaStartsAndSavesRecordsThoughItsWholeFolderOfFilesIsUnreadable() throws Exception {
+        depot.close();
+        Path files = dir.resolve("depot-1/files");
+        Files.delete(files);
+        Files.createFile(files);
+        start();
+        depot.put(RECORD, "{}").expect(200);
+        assertTrue(upload(depot, PHOTO, BYTES).status() >= 500);
+
+        Files.delete(files);
+        upload(depot, PHOTO, BYTES).expect(200);
+        assertArrayEquals(BYTES, download(depot, PHOTO).body());
+    }
+
+    @Test
     void aRottenChunkIsNeverSentAndIsReportedByTheStatusABackupAndVerify() throws Exception {
         upload(depot, PHOTO, BYTES).expect(200);
         eventually("it is kept", () -> stored("depot-1").toString().contains(".kept"));
