@@ -13,7 +13,7 @@ import tideline.clock.Tag;
  * @param salvaged null unless it is the copy of a stranded write
  * @param author the user who asks, or null for an anonymous token
  * @param replaces unless it is null, the only writes whose values a {@code keep} edit replaces or removes
- * @param sparedParts the names of the parts of counters and sets that a put leaves, which its replica works out
+ * @param sparedParts the names of the parts of counters and sets that a put or a delete leaves, which its replica works out
  */
 public record Edit(
         Op op,
@@ -24,7 +24,7 @@ public record Edit(
         Precondition precondition,
         @Nullable Salvaged salvaged,
         @Nullable String author,
-        @Nullable Set<Tag> replaces,
+        @Nullable NamedValues replaces,
         Set<String> sparedParts) {
     public Edit(
             Op op,
@@ -57,8 +57,12 @@ public record Edit(
         return new Edit(op, merge, key, others, resolves, precondition, salvaged, author, replaces, sparedParts);
     }
 
-    public Edit replacing(@Nullable Set<Tag> tags) {
-        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, author, tags, sparedParts);
+    public Edit replacing(Set<Tag> tags) {
+        return replacing(new NamedValues(tags));
+    }
+
+    public Edit replacing(@Nullable NamedValues named) {
+        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, author, named, sparedParts);
     }
 
     public Edit expanded(List<Field> withParts, Set<String> spared) {

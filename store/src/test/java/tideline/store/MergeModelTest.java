@@ -216,7 +216,7 @@ class MergeModelTest {
                             && i > 0
                             && unfinished.contains(writes.get(i - 1).tag())) {
                         // Each copy of an edit replaces the one before.
-                        Set<Tag> named = new HashSet<>(copy.replaces());
+                        Set<Tag> named = new HashSet<>(copy.replaces().tags());
                         named.add(writes.get(i - 1).tag());
                         copy = copy.replacing(named);
                     }

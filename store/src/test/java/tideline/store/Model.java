@@ -54,7 +54,7 @@ final class Model {
             }
         }
         if (edit.replaces() != null && edit.op() == Op.DELETE) {
-            removes.addAll(claimsThatGo(edit.replaces(), values, removes));
+            removes.addAll(claimsThatGo(edit.replaces().tags(), values, removes));
         }
         events.put(tag, new Event(edit, tag, stamp, removes));
     }
@@ -113,7 +113,7 @@ final class Model {
     private boolean removes(Edit edit, Value value, boolean isShown) {
         if (edit.replaces() != null) {
             return value.field() != null
-                    && edit.replaces().contains(value.tag())
+                    && edit.replaces().tags().contains(value.tag())
                     && (edit.op() != Op.PATCH
                             || edit.fields().stream()
                                     .anyMatch(field -> field.name().equals(value.name())));

@@ -1,6 +1,10 @@
 package tideline.record.origin;
 
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import tideline.clock.Tag;
 import tideline.record.entry.StoredRecord;
@@ -9,6 +13,7 @@ import tideline.record.large.GarbageMarks;
 import tideline.record.large.LargeRecord;
 import tideline.record.large.SortedFieldScan;
 import tideline.record.merge.RecordState;
+import tideline.record.update.PartName;
 
 /** The writes that have a value left in a record, which an edit must name to replace all that its client saw. */
 public final class StandingWrites {
@@ -27,5 +32,26 @@ public final class StandingWrites {
             field.values().forEach(value -> tags.add(value.head().tag()));
         }
         return tags;
+    }
+
+    /**
+     * What {@link tideline.record.update.FieldParts#replaceable} says of each counter and set.
+     *
+     * @param others more fields to list
+     */
+    public static SortedMap<String, SortedMap<Tag, Long>> byField(StoredRecord record, Set<String> others) {
+        SortedMap<String, SortedMap<Tag, Long>> fields = new TreeMap<>();
+        if (!others.isEmpty() || mayHaveParts(record)) {
+            HeldParts.in(record, others, true).forEach((name, parts) -> fields.put(name, parts.replaceable()));
+            fields.values().removeIf(Map::isEmpty);
+        }
+        return fields;
+    }
+
+    private static boolean mayHaveParts(StoredRecord record) {
+        return !(record instanceof RecordState state)
+                || state.survivors().stream()
+                        .flatMap(version -> version.names().parts().stream())
+                        .anyMatch(name -> !name.isNone() && PartName.parse(name) != null);
     }
 }

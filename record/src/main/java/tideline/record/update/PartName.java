@@ -58,6 +58,10 @@ public record PartName(String field, Kind kind, String id) {
             return this == CANCELLED || this == BRANCH || this == LIKELY_BRANCH;
         }
 
+        public boolean isOfSet() {
+            return this == ELEMENT || this == PULLED;
+        }
+
         public boolean isOfCounter() {
             return this == TOTAL || this == DOUBT || isLasting();
         }

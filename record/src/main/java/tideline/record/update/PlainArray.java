@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.clock.Tag;
 import tideline.record.Field;
 import tideline.record.entry.RecordVersion;
 
@@ -36,6 +37,10 @@ final class PlainArray {
         return plain.filter(value -> value.json()[0] == '[')
                 .map(PlainArray::new)
                 .toList();
+    }
+
+    Tag tag() {
+        return value.head().tag();
     }
 
     /** The mark that takes an element out of those of the arrays that have it, if any does. */

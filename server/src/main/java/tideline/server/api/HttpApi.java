@@ -34,6 +34,7 @@ import tideline.server.api.auth.UserDirectory;
 import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
+import tideline.server.api.call.GivenUpWrites;
 import tideline.server.api.call.ReadScheduler;
 import tideline.server.api.call.Route;
 import tideline.server.api.call.ScopeCheck;
@@ -52,6 +53,7 @@ import tideline.server.api.mirror.DeliveryCall;
 import tideline.server.api.mirror.SyncCall;
 import tideline.server.api.queries.IndexCalls;
 import tideline.server.api.queries.QueryCalls;
+import tideline.server.api.records.NamedWrites;
 import tideline.server.api.records.PreconditionCost;
 import tideline.server.api.records.PutsWhileRestoring;
 import tideline.server.api.records.RecordReads;
@@ -125,6 +127,7 @@ public final class HttpApi implements Handler {
         var queries = new QueryCalls(replica, reads, engine, scheduler, subscribers);
         this.repeats = repeats;
         var rights = new WriteRights(replica, role);
+        var givenUp = new GivenUpWrites(replica, name);
         var writes = new RecordWrites(
                 replica,
                 repeats,
@@ -132,6 +135,7 @@ public final class HttpApi implements Handler {
                 new ReferenceRights(replica, scheduler),
                 new RuledWrites(replica, rules, scheduler),
                 new PreconditionCost(store, scheduler),
+                new NamedWrites(replica, givenUp),
                 ownPuts,
                 metrics);
         var indexes = new IndexCalls(engine, writes);
@@ -142,7 +146,7 @@ public final class HttpApi implements Handler {
         var fleetCalls = new FleetCalls(replica);
         var userReads = new UserReads(reads, scheduler);
         var userWrites = new UserWrites(replica, rights, writes);
-        var syncs = new SyncCall(replica, name, reads, scheduler);
+        var syncs = new SyncCall(replica, name, reads, scheduler, givenUp);
         var ruleCalls = new RuleCalls(rules, writes, scheduler);
         var histories = new HistoryCalls(replica, reads, writes, scheduler);
         routes = List.of(
@@ -159,7 +163,7 @@ public final class HttpApi implements Handler {
                 Route.of("GET /v1/records/*?prefix&after&limit&" + WITHIN, READ, reads::scan),
                 Route.of("GET /v1/export?scope&" + WITHIN, READ, reads::export),
                 Route.of("POST /v1/sync?within&wait_for&timeout", READ, syncs::sync),
-                Route.of("POST /v1/deliveries", READ, new DeliveryCall(name, replica, files, repeats)::answer),
+                Route.of("POST /v1/deliveries", READ, new DeliveryCall(name, replica, files, repeats, givenUp)::answer),
                 Route.of("GET /v1/conflicts?collection&after&limit&" + WITHIN, READ, queries::conflicts),
                 Route.of("POST /v1/query?" + WITHIN, READ, queries::query),
                 Route.of("GET /v1/query/live?q&ticket&" + WITHIN, READ, whenRestored(queries::live)),

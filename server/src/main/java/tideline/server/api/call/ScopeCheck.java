@@ -156,7 +156,7 @@ public final class ScopeCheck {
         if (!edit.resolves().isEmpty()) {
             return "It cannot resolve that record's conflicts. Send this to a depot.";
         }
-        if (edit.replaces() != null && !edit.replaces().isEmpty()) {
+        if (edit.replaces() != null && edit.replaces().all().findAny().isPresent()) {
             return "It cannot replace that record's values. Send this to a depot.";
         }
         if (updated.contains(edit.key())) {

@@ -19,6 +19,7 @@ import tideline.record.Edit;
 import tideline.record.EntityTag;
 import tideline.record.Key;
 import tideline.record.Merge;
+import tideline.record.NamedValues;
 import tideline.record.Op;
 import tideline.record.Precondition;
 import tideline.record.UserName;
@@ -109,14 +110,15 @@ public final class InputChecks {
 
     /** @param tags null if the edit replaces whatever its replica shows */
     public static Edit replacing(Edit edit, @Nullable List<Tag> tags) {
-        if (tags == null) {
-            return edit;
-        }
+        return tags == null ? edit : replacing(edit, new NamedValues(new HashSet<>(tags)));
+    }
+
+    public static Edit replacing(Edit edit, NamedValues named) {
         if (edit.merge() != Merge.KEEP || !edit.resolves().isEmpty() || edit.salvaged() != null) {
             throw badRequest(
                     "A write with 'replaces' removes no other values, so it takes neither merge=latest nor 'resolves'.");
         }
-        return edit.replacing(new HashSet<>(tags));
+        return edit.replacing(named);
     }
 
     /** From the two headers, or from the members of a batch line that stand for them. */

@@ -11,6 +11,7 @@ import tideline.clock.Tag;
 import tideline.record.range.RangeSet;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
+import tideline.server.api.call.GivenUpWrites;
 import tideline.server.http.Problem;
 
 /** Decides whether a client's copy is an earlier state of this replica's records, and waits if it is a later one. Thread-safe. */
@@ -26,12 +27,12 @@ final class CheckpointCheck {
     private final HeadWrites headWrites;
     private final GivenUpWrites givenUp;
 
-    CheckpointCheck(BlockingReplica replica, String name, HeadWrites headWrites) {
+    CheckpointCheck(BlockingReplica replica, String name, HeadWrites headWrites, GivenUpWrites givenUp) {
         this.replica = replica;
         this.lineage = replica.storage().lineage();
         this.name = name;
         this.headWrites = headWrites;
-        this.givenUp = new GivenUpWrites(replica, name);
+        this.givenUp = givenUp;
     }
 
     /**
@@ -40,15 +41,16 @@ final class CheckpointCheck {
      * @throws Problem if the replica is still behind the checkpoint at the call's timeout
      */
     boolean canResume(SyncCheckpoint checkpoint, RangeSet ranges, Call call) throws IOException {
-        return checkpoint.scope() == SyncCheckpoint.scopeOf(ranges)
-                && awaitShown(checkpoint.map(), call)
+        // Also for another scope, whose new copy would otherwise take the client back in time.
+        return awaitShown(checkpoint.map(), call)
+                && checkpoint.scope() == SyncCheckpoint.scopeOf(ranges)
                 && !mayBeForked(checkpoint, ranges, call);
     }
 
     private boolean awaitShown(ClockMap map, Call call) throws IOException {
         long deadlineNanos = System.nanoTime() + call.timeout().toNanos();
         for (ClockMap missing = notShown(map); !missing.isEmpty(); missing = notShown(missing)) {
-            if (givenUp.includeAll(missing)) {
+            if (givenUp.among(missing.heads()).containsAll(missing.heads())) {
                 return false;
             }
             long leftNanos = deadlineNanos - System.nanoTime();

@@ -15,6 +15,7 @@ import tideline.base.budget.Limit;
 import tideline.record.range.RangeSet;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
+import tideline.server.api.call.GivenUpWrites;
 import tideline.server.api.call.PartialAnswers;
 import tideline.server.api.call.ReadScheduler;
 import tideline.server.api.json.StateHeader;
@@ -48,12 +49,13 @@ public final class SyncCall {
     private final AtomicLong longReadsStartNanos = new AtomicLong(System.nanoTime() - LONG_READS_APART_NANOS);
     private final Semaphore queued = new Semaphore(MOST_QUEUED_READS, true);
 
-    public SyncCall(BlockingReplica replica, String name, RecordReads reads, ReadScheduler scheduler) {
+    public SyncCall(
+            BlockingReplica replica, String name, RecordReads reads, ReadScheduler scheduler, GivenUpWrites givenUp) {
         this.replica = replica;
         this.reads = reads;
         this.scheduler = scheduler;
         this.headWrites = new HeadWrites(replica.storage());
-        this.check = new CheckpointCheck(replica, name, headWrites);
+        this.check = new CheckpointCheck(replica, name, headWrites, givenUp);
         this.plain = new SharedChanges(replica, headWrites, false);
         this.withTags = new SharedChanges(replica, headWrites, true);
     }

@@ -40,7 +40,7 @@ final class SyncLines implements AutoCloseable {
             json.writeStringField("collection", key.collection());
             records.writeMembers(record);
             if (listsTags) {
-                records.writeTags(stored.get());
+                records.writeTags(record, stored.get());
             }
             json.writeEndObject();
         }

@@ -287,7 +287,7 @@ public final class RecordReads {
             var writer = new RecordWriter(json, lineage);
             writer.writeMembers(record);
             if (listsTags) {
-                writer.writeTags(stored);
+                writer.writeTags(record, stored);
             }
         };
     }

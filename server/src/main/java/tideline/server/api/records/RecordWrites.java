@@ -52,6 +52,7 @@ public final class RecordWrites {
     private final BlockingReplica replica;
     private final Lineage lineage;
     private final PreconditionCost preconditions;
+    private final NamedWrites named;
     private final PutsWhileRestoring ownPuts;
     private final Metrics metrics;
     private final RepeatedWrites repeats;
@@ -66,6 +67,7 @@ public final class RecordWrites {
             ReferenceRights references,
             RuledWrites ruled,
             PreconditionCost preconditions,
+            NamedWrites named,
             PutsWhileRestoring ownPuts,
             Metrics metrics) {
         this.ownPuts = ownPuts;
@@ -76,6 +78,7 @@ public final class RecordWrites {
         this.ruled = ruled;
         this.lineage = replica.storage().lineage();
         this.preconditions = preconditions;
+        this.named = named;
         this.metrics = metrics;
     }
 
@@ -276,6 +279,7 @@ public final class RecordWrites {
             throws IOException {
         // Only now, since the copy of a request that was saved under an earlier scope must get its first answer.
         call.scope().requireWritable(edits);
+        named.requireShown(edits);
         preconditions.admit(edits, call.request());
         rights.requireStill(edits, call);
         ReplicaState state = replica.state();

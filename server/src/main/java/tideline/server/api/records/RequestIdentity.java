@@ -8,6 +8,7 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.Checksums;
 import tideline.record.Edit;
 import tideline.record.Field;
+import tideline.record.NamedValues;
 import tideline.record.Precondition;
 import tideline.server.api.json.CanonicalJson;
 import tideline.server.api.rules.EntryPlaces;
@@ -119,8 +121,10 @@ final class RequestIdentity {
         if (edit.salvaged() != null) {
             out.string(edit.salvaged().toString());
         }
-        if (edit.replaces() != null) {
-            out.string("replaces " + new TreeSet<>(edit.replaces()));
+        if (edit.replaces() instanceof NamedValues named) {
+            out.string("replaces " + new TreeSet<>(named.tags()));
+            new TreeMap<>(named.byField())
+                    .forEach((field, counts) -> out.string(field).string("in " + new TreeMap<>(counts)));
         }
         // So that one user's keys mean nothing for another.
         if (edit.author() != null) {

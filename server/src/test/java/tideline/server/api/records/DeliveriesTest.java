@@ -41,8 +41,8 @@ class DeliveriesTest {
                 question = "{'tags':[%s],'files':[%s],'checkpoint':'%s'}"
                         .formatted(saved.get("tag"), saved.get("file"), checkpointOf(train));
 
-                assertEquals("false [true, false, true] [true, false]", summary(ask(train, question)));
-                assertEquals("true [false, false, true] [false, false]", summary(ask(depot, question)));
+                assertEquals("false [true, false, true, true, false] [true, false]", summary(ask(train, question)));
+                assertEquals("true [false, false, true, false, false] [false, false]", summary(ask(depot, question)));
                 assertFalse(ask(train, "{'tags':[%s],'checkpoint':'%s'}".formatted(saved.get("tag"), before))
                         .at("/tags/0/in_checkpoint")
                         .asBoolean(true));
@@ -52,11 +52,13 @@ class DeliveriesTest {
                 for (var replica : List.of(train, depot)) {
                     eventually(
                             "delivered",
-                            () -> summary(ask(replica, question)).equals("false [true, true, true] [true, true]"));
+                            () -> summary(ask(replica, question))
+                                    .equals("false [true, true, true, true, false] [true, true]"));
                 }
                 eventually(
                         "known to another train",
-                        () -> summary(ask(other, question)).equals("false [true, true, true] [false, true]"));
+                        () -> summary(ask(other, question))
+                                .equals("false [true, true, true, true, false] [false, true]"));
             }
         }
     }
@@ -85,6 +87,43 @@ class DeliveriesTest {
             assertEquals(tag, put(train, "saved", mark).tag());
             assertEquals("{'fate':'unsaved'}", fateOf(train, "never came", mark));
             put(train, "never came", mark).expect(200);
+        }
+    }
+
+    @Test
+    void aRemovalWaitsUntilTheWriteThatItNamesIsShownOrGivenUp() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            depot.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+            String shown = depot.put("/v1/records/c/1", "{}").tag();
+            String lost = shown.replaceFirst("[0-9]+$", "999999");
+            String late = "train-9:00000000000000ff:1";
+            JsonNode fates = ask(depot, "{'tags':['%s','%s','%s']}".formatted(shown, lost, late));
+            assertEquals(List.of("true", "false", "false"), fates.findValuesAsText("shown"));
+            assertEquals(List.of("false", "true", "false"), fates.findValuesAsText("given_up"));
+
+            String line =
+                    "{'op':'delete','collection':'c','id':'1','if_shown':true,'replaces':['%s'],'replaces_in':{'f':{'%s':0}}}"
+                            .replace('\'', '"');
+            depot.call("POST", "/v1/batch", line.formatted(shown, late)).expect(503);
+            depot.get("/v1/records/c/1").expect(200);
+            depot.call("POST", "/v1/batch", line.formatted(shown, lost)).expect(200);
+            depot.get("/v1/records/c/1").expect(404);
+        }
+    }
+
+    @Test
+    void aSyncOfAnotherScopeWaitsForItsCheckpointToo() throws Exception {
+        try (var depot = TestServer.depot(dir, "depot-1")) {
+            try (var train = TestServer.train(dir, "train-1", depot.listenAddress())) {
+                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
+            }
+            try (var train = TestServer.train(dir, "train-1", NO_DEPOT)) {
+                train.put("/v1/records/c/1", "{}").expect(200);
+                String sync = "{\"scope\":[\"c\",\"d\"],\"checkpoint\":\"%s\"}".formatted(checkpointOf(train));
+                depot.call("POST", "/v1/sync?timeout=100ms", sync).expect(503);
+                assertTrue(
+                        train.call("POST", "/v1/sync", sync).expect(200).text().startsWith("{\"reset\":true}"));
+            }
         }
     }
 
@@ -143,7 +182,7 @@ class DeliveriesTest {
                 .replace('"', '\'');
     }
 
-    /** Whether it is behind; the tag's here, on_depot and in_checkpoint; and the file's here and on_depot. */
+    /** Whether it is behind; the tag's here, on_depot, in_checkpoint, shown and given_up; and the file's here and on_depot. */
     private static String summary(JsonNode answer) {
         return answer.get("behind") + " " + answer.at("/tags/0").valueStream().toList() + " "
                 + answer.at("/files/0").valueStream().toList();

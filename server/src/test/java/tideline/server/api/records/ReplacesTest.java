@@ -129,6 +129,90 @@ class ReplacesTest {
     }
 
     @Test
+    void aDeleteThatNamesEveryTagLeavesNothingOfARecordWhoseCounterWasSet() throws Exception {
+        write("PUT", null, "{'a':1,'b':1}");
+        write("POST", null, "{'$inc':{'n':1}}");
+        write("PATCH", null, "{'n':5}");
+        write("PATCH", null, "{'a':null}");
+        write("DELETE", seen(), null);
+        depot.get(path).expect(404);
+        write("POST", null, "{'$inc':{'n':2}}");
+        assertEquals("[2]", valuesOf("n"));
+    }
+
+    @Test
+    void aLineNamesOtherWritesInEachField() throws Exception {
+        String first = write("PUT", null, "{'a':1,'b':1,'c':1}");
+        line("'op':'put','body':{'a':2,'b':2},'replaces':['%s'],'replaces_in':{'b':{}}".formatted(first));
+        assertEquals("[2] [2, 1]", valuesOf("a") + " " + valuesOf("b"));
+        line("'op':'delete','replaces':[],'replaces_in':{'b':{'%s':0}}".formatted(first));
+        assertEquals("{\"a\":2,\"b\":2}", depot.get(path).json().get("body").toString());
+        assertEquals("[2]", valuesOf("b"));
+    }
+
+    @Test
+    void anUpdateRemovesOnlyTheAdditionsAndArraysThatItNames() throws Exception {
+        String seen = write("POST", null, "{'$addToSet':{'s':{'$each':['a','b','c']}}}");
+        write("POST", null, "{'$addToSet':{'s':{'$each':['b','c']}}}");
+        write("PATCH", null, "{'unseen':['a']}");
+        String added = line("'op':'update','body':{'$addToSet':{'s':'c'}},'replaces':['%s']".formatted(seen));
+        line("'op':'update','body':{'$pull':{'s':{'$in':['a','b','c']},'unseen':'a'}},'replaces':['%s','%s']"
+                .formatted(seen, added));
+        assertEquals(
+                "{\"s\":[\"b\",\"c\"],\"unseen\":[\"a\"]}",
+                depot.get(path).json().get("body").toString());
+    }
+
+    @Test
+    void anOwnIncrementCancelsItsTotalOnlyIfTheCountsAddUp() throws Exception {
+        write("POST", null, "{'$inc':{'all':1,'more':1,'last':1}}");
+        String synced = write("POST", null, "{'$inc':{'all':2,'more':2,'last':2}}");
+        assertEquals(
+                "{\"%s\":2}".formatted(synced),
+                depot.get(path + "?tags=true").json().at("/tags_in/all").toString());
+        write("POST", null, "{'$inc':{'more':4}}");
+        String own = write("POST", null, "{'$inc':{'all':8,'more':8,'last':8}}");
+        write("POST", null, "{'$inc':{'last':16}}");
+        String put = "'op':'put','body':{'all':100,'more':100,'last':100},'replaces':[],"
+                + "'replaces_in':{'all':%1$s,'more':%1$s,'last':%1$s}";
+
+        String set = line(put.formatted("{'%s':2,'%s':-1}".formatted(synced, own)));
+        assertEquals("[100] [115, 100] [116]", valuesOf("all") + " " + valuesOf("more") + " " + valuesOf("last"));
+        line(put.formatted("{'%s':0}".formatted(set)));
+        assertEquals("[100] [115, 100] [116]", valuesOf("all") + " " + valuesOf("more") + " " + valuesOf("last"));
+    }
+
+    @Test
+    void aRecordWithManyTagsListsThoseOfEachField() throws Exception {
+        String plain = write("PUT", null, "{'a':1}");
+        assertEquals(null, depot.get(path + "?tags=true").json().get("tags_in"));
+        for (int i = 0; i < 64; i++) {
+            write("POST", null, "{'$addToSet':{'s':%d}}".formatted(i));
+        }
+        JsonNode byField = depot.get(path + "?tags=true").json().get("tags_in");
+        assertEquals("{\"%s\":0}".formatted(plain), byField.get("a").toString());
+        assertEquals(64, byField.get("s").size());
+    }
+
+    @Test
+    void badNamesInAFieldAreRefused() throws Exception {
+        String tag = write("PUT", null, "{'a':1}");
+        for (String members : List.of(
+                "'replaces_in':{}",
+                "'if_shown':true",
+                "'replaces':[],'if_shown':1",
+                "'replaces':[],'replaces_in':[]",
+                "'replaces':[],'replaces_in':{'a':['TAG']}",
+                "'replaces':[],'replaces_in':{'a':{},'a':{}}",
+                "'replaces':[],'replaces_in':{'a':{'banana':0}}",
+                "'replaces':[],'replaces_in':{'a':{'TAG':-2}}",
+                "'replaces':[],'replaces_in':{'a':{'TAG':1.5}}")) {
+            batch("'op':'delete'," + members.replace("TAG", tag)).expect(400);
+        }
+        assertEquals(tag, depot.get(path).tag());
+    }
+
+    @Test
     void itGoesWithNoOtherWayOfReplacing() throws Exception {
         String tag = write("PUT", null, "{'a':1}");
         depot.put(path + "?replaces=&merge=latest", "{}").expect(400);
@@ -147,6 +231,16 @@ class ReplacesTest {
         String target = replaces == null ? path : path + "?replaces=" + replaces;
         return depot.call(method, target, body == null ? "" : body.replace('\'', '"'))
                 .tag();
+    }
+
+    private String line(String members) throws Exception {
+        return batch(members).expect(200).json().at("/tags/0").asText();
+    }
+
+    private TestServer.Answer batch(String members) throws Exception {
+        String id = path.substring(path.lastIndexOf('/') + 1);
+        String line = "{'collection':'defects','id':'%s',%s}".formatted(id, members);
+        return depot.call("POST", "/v1/batch", line.replace('\'', '"'));
     }
 
     private String seen() throws Exception {

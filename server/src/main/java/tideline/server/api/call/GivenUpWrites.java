@@ -1,7 +1,9 @@
-package tideline.server.api.mirror;
+package tideline.server.api.call;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -9,19 +11,17 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.CausalContext;
 import tideline.clock.Clock;
-import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
-import tideline.server.api.call.BlockingReplica;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaState;
 
 /**
  * Tells writes that will never arrive from writes that are late. A writer holds its own writes unless it has lost them, so
  * they are given up once the writer is retired, or is current and has nothing more to send. A wrong yes costs a client a
- * reset to an earlier state, and a wrong no costs it a wait. Thread-safe.
+ * reset to an earlier state, or a removal that misses its value. A wrong no costs it a wait. Thread-safe.
  */
-final class GivenUpWrites {
+public final class GivenUpWrites {
     /** Longer than it takes the fleet's view to show that a train has left, or for what it had sent to arrive. */
     private static final long NEWS_NANOS = TimeUnit.SECONDS.toNanos(20);
 
@@ -36,32 +36,37 @@ final class GivenUpWrites {
     private final SequencedMap<Tag, Long> overdueSinceNanos = new LinkedHashMap<>();
     private @Nullable Members members;
 
-    GivenUpWrites(BlockingReplica replica, String name) {
+    public GivenUpWrites(BlockingReplica replica, String name) {
         this.replica = replica;
         this.lineage = replica.storage().lineage();
         this.name = name;
     }
 
-    boolean includeAll(ClockMap missing) throws IOException {
-        if (replica.state() != ReplicaState.CURRENT) {
-            return false;
+    /** @param missing writes that this replica does not show */
+    public Set<Tag> among(List<Tag> missing) throws IOException {
+        Set<Tag> givenUp = new HashSet<>();
+        if (missing.isEmpty() || replica.state() != ReplicaState.CURRENT) {
+            return givenUp;
         }
         var logged = new CausalContext(lineage, replica.storage().log().extent().newest());
         Members members = members();
-        boolean areAllGivenUp = true;
-        for (Tag head : missing.heads()) {
-            if (logged.covers(head)) {
-                return false;
-            }
-            if (!isBy(head, Set.of(name)) && !isBy(head, members.retired())) {
-                if (!isBy(head, members.finished())) {
-                    forget(head);
-                    return false;
-                }
-                areAllGivenUp &= isLongOverdue(head);
+        for (Tag write : missing) {
+            if (!logged.covers(write) && isGivenUp(write, members)) {
+                givenUp.add(write);
             }
         }
-        return areAllGivenUp;
+        return givenUp;
+    }
+
+    private boolean isGivenUp(Tag write, Members members) {
+        if (isBy(write, Set.of(name)) || isBy(write, members.retired())) {
+            return true;
+        }
+        if (!isBy(write, members.finished())) {
+            forget(write);
+            return false;
+        }
+        return isLongOverdue(write);
     }
 
     /** The fleet's view is made on the loop, so a crowd of waiting clients shares one a second. */
