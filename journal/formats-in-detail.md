@@ -282,6 +282,7 @@ In the layouts below, `name:4` is a big-endian field of four bytes, and a number
 | `owed/` | values that salvaged writes replaced, to be removed if they ever arrive | Those values can reappear. |
 | `imported/` | the tags of the salvaged writes that were imported here | Importing them again saves them twice. |
 | `runs`, `own-puts` | where each start began in the log, for the change feed, and the records that were put while restoring | Feeds may have to start again. |
+| `rules` | a checksummed copy of each collection's [rules](../docs/rules.md), with the tag of their write | It is written again from the store. |
 | `scope` | on a train that has had a [scope](../docs/scopes.md), the ranges that its log was sent | The store says the same. If that is lost too, the scope is fetched again. |
 | `log.retired/` | the old log, for a moment while a scope changes | The replica holds a roll call. |
 | `damage-found` | when a start last repaired damaged data or set it aside | The alerts no longer report that damage. |

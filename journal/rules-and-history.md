@@ -32,5 +32,5 @@ A write to a collection without rules costs two volatile reads, and a look in a 
 
 ## What remains
 
-- A replica with an empty store knows no rules, so an anonymous token's writes there have no check and no entry.
+- A replica with a new disk knows no rules, so an anonymous token's writes there have no check and no entry.
 - An erasure does not reach entries that have yet to arrive.

@@ -134,7 +134,9 @@ public record CollectionScan(Query query, View view, ViewSource views) implement
     }
 
     private static int compare(Query query, Selector.Beyond onId, byte[] key) {
-        String id = Objects.requireNonNullElse(Collation.textOf(onId.bound()), "");
+        // A string that no id can equal, such as one with half a surrogate pair, still has ids on both sides of it.
+        boolean mayBeAnywhere = !onId.above() && onId.bound()[0] == Collation.STRING;
+        String id = Objects.requireNonNullElse(Collation.textOf(onId.bound()), mayBeAnywhere ? Key.LAST_ID : "");
         return Arrays.compareUnsigned(RowKeys.of(query.collection(), id), key);
     }
 

@@ -39,6 +39,7 @@ import tideline.sync.host.DiskRoom;
  * replica.copy         the same, with a checksum
  * lock                 empty; locked as well as the folder, for older releases, and for file systems that lock only files
  * own-puts             the records that were put here since restoring began, while that lasts
+ * rules                a copy of the collections' rules, for a store that is emptied or damaged
  * runs                 where in the log each recent start began, for the change feed
  * revoked.pem          every revocation that it has learnt, if there are any
  * revoked.copy-*       two copies of those, with room for more on a full disk

@@ -13,7 +13,7 @@ import tideline.clock.Lineage;
 import tideline.log.Log;
 import tideline.log.LogLimits;
 import tideline.record.range.Scope;
-import tideline.server.api.call.ScopeStatus;
+import tideline.server.api.call.Holdings;
 import tideline.server.disk.Quarantine;
 import tideline.server.disk.SavedScope;
 import tideline.store.RocksStore;
@@ -118,8 +118,8 @@ final class ScopeChange {
     }
 
     /** Until a new store is refilled, it must not replace the values of ranges that no client has yet been able to read. */
-    ScopeStatus status(boolean isRestoring) {
-        return new ScopeStatus(isRestoring ? saved.shown() : saved.logged(), saved.logged(), wanted);
+    Holdings status(boolean isRestoring) {
+        return new Holdings(isRestoring ? saved.shown() : saved.logged(), saved.logged(), wanted, isRestoring);
     }
 
     /** For a replica that is not restoring. False if the disk has no room to record that. */

@@ -36,7 +36,7 @@ import tideline.server.api.auth.CrossOrigin;
 import tideline.server.api.auth.UserDirectory;
 import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
-import tideline.server.api.call.ScopeStatus;
+import tideline.server.api.call.Holdings;
 import tideline.server.api.call.Subscribers;
 import tideline.server.api.feeds.FeedEpochs;
 import tideline.server.api.records.KeyAges;
@@ -102,6 +102,7 @@ public final class Server implements AutoCloseable {
     private final Subscribers subscribers;
     private final OwedByCopies owed;
     private final RepeatedWrites repeats;
+    private final RuleDirectory rules;
     private final HttpService http;
     private final ClientPort clients;
     private final Channel clientPort;
@@ -214,6 +215,7 @@ public final class Server implements AutoCloseable {
         }
         subscribers = Subscribers.to(stored.store().changes());
         repeats = new RepeatedWrites(blockingReplica, keyAges);
+        rules = new RuleDirectory(stored.store(), storage, config.data(), this::isRestoring, replica::noteDamage);
         var api = new HttpApi(
                 config.replica().name(),
                 config.replica().role(),
@@ -226,8 +228,8 @@ public final class Server implements AutoCloseable {
                 new PutsWhileRestoring(folder.putsWhileRestoring(), replica::restoringSpell),
                 repeats,
                 guard::tokens,
-                new UserDirectory(stored.store(), () -> replica.state() == ReplicaState.RESTORING, replica::noteDamage),
-                new RuleDirectory(stored.store(), replica::noteDamage),
+                new UserDirectory(stored.store(), this::isRestoring, replica::noteDamage),
+                rules,
                 new BackupCall(blockingReplica, blockingFiles, guard::revocationsToBackUp),
                 new Metrics(this::vitals),
                 answers);
@@ -291,7 +293,7 @@ public final class Server implements AutoCloseable {
                 subscribers.review();
                 http.drain(GRACE);
             }
-            handOver();
+            handOver(startsAgain);
             var stopped = new CompletableFuture<Boolean>();
             loop.execute(() -> replica.stop(() -> stopped.complete(true)));
             stopped.completeOnTimeout(false, loop.isHalted() ? 0 : GRACE.toMillis(), TimeUnit.MILLISECONDS)
@@ -300,6 +302,7 @@ public final class Server implements AutoCloseable {
             blockingReplica.endShutdown();
             network.close();
             if (quiet && http.awaitSilence(patience)) {
+                rules.review();
                 new CopyDetector(folder.log()).renew();
                 resources.close();
             } else {
@@ -312,7 +315,7 @@ public final class Server implements AutoCloseable {
     }
 
     /** Whoever stops a replica may be about to wipe it, and its clients may have written until a moment ago. */
-    private void handOver() {
+    private void handOver(boolean startsAgain) {
         if (loop.isHalted()) {
             return;
         }
@@ -323,9 +326,14 @@ public final class Server implements AutoCloseable {
             replica.handOver(hasWrites ->
                     files.awaitHandOver(untilMillis, hasFiles -> handedOver.complete(hasWrites && hasFiles)));
         });
-        if (handedOver
+        boolean isHandedOver = handedOver
                 .completeOnTimeout(false, Replica.HANDOVER_MILLIS + GRACE.toMillis(), TimeUnit.MILLISECONDS)
-                .join()) {
+                .join();
+        if (startsAgain) {
+            // It will take more writes, so neither line would be true of its disk for long.
+            return;
+        }
+        if (isHandedOver) {
             LOG.info("handed over: another disk has every write that this one holds");
         } else {
             LOG.warn("not handed over: this disk may have the only copy of some writes or files, so do not wipe it");
@@ -340,6 +348,7 @@ public final class Server implements AutoCloseable {
         loop.schedule(PLACE_MILLIS, this::renewPlace);
         loop.execute(this::watchRoom);
         loop.execute(this::watchHealth);
+        loop.execute(this::copyRules);
         loop.execute(this::copyTableEnds);
         loop.execute(this::removeWhatIsOwed);
         if (config.replica().neighbours().contains(ReplicaSettings.AUTO)
@@ -369,8 +378,12 @@ public final class Server implements AutoCloseable {
         }
     }
 
-    private ScopeStatus scopeStatus() {
-        return stored.scope().status(replica.state() == ReplicaState.RESTORING);
+    private Holdings scopeStatus() {
+        return stored.scope().status(isRestoring());
+    }
+
+    private boolean isRestoring() {
+        return replica.state() == ReplicaState.RESTORING;
     }
 
     private void widenScope() {
@@ -419,6 +432,14 @@ public final class Server implements AutoCloseable {
     private void watchRoom() {
         Supplier<Boolean> makeRoom = replica.wantsRoom() ? disk::askAllToGiveWay : () -> false;
         loop.offload(Lane.LIVE, makeRoom, _ -> loop.schedule(1_000, this::watchRoom));
+    }
+
+    private void copyRules() {
+        Supplier<Boolean> round = () -> {
+            rules.review();
+            return true;
+        };
+        loop.offload(Lane.LIVE, round, _ -> loop.schedule(1_000, this::copyRules));
     }
 
     /** During a catch-up most tables are soon compacted away. */
@@ -475,7 +496,7 @@ public final class Server implements AutoCloseable {
         wantsRoomOfStores = wantsRoom
                 ? !folder.quarantine().stores().isEmpty()
                 : folder.quarantine().hasStoreInTheWay();
-        boolean isRestoring = replica.state() == ReplicaState.RESTORING;
+        boolean isRestoring = isRestoring();
         boolean reserved = stored.raiseFormat(folder) && folder.reserve().refill();
         return !isRestoring
                 && stored.scope().noteRestored()

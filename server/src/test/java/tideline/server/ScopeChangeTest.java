@@ -1,5 +1,6 @@
 package tideline.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -7,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.server.TestServer.eventually;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
@@ -137,6 +140,38 @@ class ScopeChangeTest {
         tunnel.leave();
         awaitCurrent("a b");
         assertAgreesWithDepot("a b");
+    }
+
+    @Test
+    void aScopeFileThatTheDiskWillNotReadStopsNothing() throws Exception {
+        startCurrent("a");
+        train.close();
+        // Every read of a folder fails, as that of a bad sector does.
+        Files.delete(dir.resolve("train-1/scope"));
+        Files.createSymbolicLink(dir.resolve("train-1/scope"), dir);
+        tunnel.enter();
+        train = start("a");
+
+        train.get(old("a")).expect(200);
+        train.get(old("b")).expect(421);
+        assertEquals(scope("a"), SavedScope.load(dir.resolve("train-1")).logged());
+    }
+
+    @Test
+    void aTrainThatGoesOnWithANewStoreDoesNotSayThatItHasHandedOver() throws Exception {
+        startCurrent("a");
+        train.close();
+        PrintStream before = System.err;
+        var log = new ByteArrayOutputStream();
+        System.setErr(new PrintStream(log, true, UTF_8));
+        try {
+            startCurrent("a b");
+            assertFalse(log.toString(UTF_8).contains("handed over"), log.toString(UTF_8));
+            restart("a b");
+            assertTrue(log.toString(UTF_8).contains("handed over"), log.toString(UTF_8));
+        } finally {
+            System.setErr(before);
+        }
     }
 
     @Test

@@ -12,7 +12,7 @@ import tideline.record.Key;
 public final class Scope {
     public static final int MAX_RANGES = 256;
 
-    /** A scope travels in the headers of answers, of which some clients take only 16 KB. */
+    /** A scope travels in a link's greeting, which has a limit of its own. */
     public static final int MAX_TEXT_BYTES = 8 << 10;
 
     private static final RangeSet IN_EVERY_SCOPE =

@@ -35,10 +35,10 @@ import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.api.call.GivenUpWrites;
+import tideline.server.api.call.Holdings;
 import tideline.server.api.call.ReadScheduler;
 import tideline.server.api.call.Route;
 import tideline.server.api.call.ScopeCheck;
-import tideline.server.api.call.ScopeStatus;
 import tideline.server.api.call.Subscribers;
 import tideline.server.api.collections.HistoryCalls;
 import tideline.server.api.collections.RuleCalls;
@@ -89,7 +89,7 @@ public final class HttpApi implements Handler {
     private static final List<List<String>> REPORTS = List.of(List.of("v1", "status"), List.of("metrics"));
 
     private final BlockingReplica replica;
-    private final Supplier<ScopeStatus> scope;
+    private final Supplier<Holdings> scope;
     private final Supplier<Tokens> tokens;
     private final UserDirectory users;
     private final Metrics metrics;
@@ -104,7 +104,7 @@ public final class HttpApi implements Handler {
             Role role,
             BlockingReplica replica,
             BlockingFiles files,
-            Supplier<ScopeStatus> scope,
+            Supplier<Holdings> scope,
             QueryEngine engine,
             FeedEpochs feedEpochs,
             Subscribers subscribers,
@@ -144,7 +144,7 @@ public final class HttpApi implements Handler {
         var fileReads = new FileReads(files, reads, replica.storage().lineage());
         var fileWrites = new FileWrites(replica, files, writes);
         var fleetCalls = new FleetCalls(replica);
-        var userReads = new UserReads(reads, scheduler);
+        var userReads = new UserReads(replica, reads, scheduler);
         var userWrites = new UserWrites(replica, rights, writes);
         var syncs = new SyncCall(replica, name, reads, scheduler, givenUp);
         var ruleCalls = new RuleCalls(rules, writes, scheduler);

@@ -1,7 +1,7 @@
 package tideline.server.disk;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.ChecksummedFile;
@@ -25,12 +25,13 @@ public record SavedScope(Scope logged, Scope shown, boolean isRetired) {
 
     /** Null if there is none. */
     public static @Nullable SavedScope load(Path folder) {
-        if (!(new FileDisk(folder).readAll(FILE) instanceof byte[] bytes)) {
+        if (Files.notExists(folder.resolve(FILE))) {
             return null;
         }
-        Optional<SavedScope> sound =
-                ChecksummedFile.parse(bytes, in -> new SavedScope(Scope.readFrom(in), Scope.readFrom(in), in.bool()));
-        return sound.orElse(UNREADABLE);
+        return ChecksummedFile.parse(
+                        new FileDisk(folder).readIfAble(FILE),
+                        in -> new SavedScope(Scope.readFrom(in), Scope.readFrom(in), in.bool()))
+                .orElse(UNREADABLE);
     }
 
     public void save(Path folder) {

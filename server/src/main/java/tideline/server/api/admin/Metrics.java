@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tideline.base.ReleaseVersion;
 import tideline.files.FileStatus;
-import tideline.server.api.call.ScopeStatus;
+import tideline.server.api.call.Holdings;
 import tideline.server.http.Response;
 import tideline.sync.model.FleetView;
 import tideline.sync.model.ReplicaHealth;
@@ -76,7 +76,7 @@ public final class Metrics {
 
     Response render(
             ReplicaStatus status,
-            ScopeStatus scope,
+            Holdings scope,
             FileStatus files,
             @Nullable FleetView fleet,
             Map<String, ReplicaHealth> fleetHealth,

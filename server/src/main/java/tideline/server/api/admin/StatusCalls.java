@@ -10,7 +10,7 @@ import tideline.clock.Lineage;
 import tideline.files.FileStatus;
 import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
-import tideline.server.api.call.ScopeStatus;
+import tideline.server.api.call.Holdings;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.StateHeader;
 import tideline.server.http.Problem;
@@ -20,14 +20,14 @@ import tideline.sync.model.ReplicaState;
 import tideline.sync.model.ReplicaStatus;
 
 /** The calls in which a replica tells of itself. */
-public record StatusCalls(BlockingReplica replica, BlockingFiles files, Supplier<ScopeStatus> scope, Metrics metrics) {
+public record StatusCalls(BlockingReplica replica, BlockingFiles files, Supplier<Holdings> scope, Metrics metrics) {
     /** A full replica's are {@code *}. */
     public record Ranges(List<String> held, List<String> wanted) {}
 
     public Response status() throws IOException {
         ReplicaStatus status = replica.status();
         FileStatus ofFiles = files.status();
-        ScopeStatus now = scope.get();
+        Holdings now = scope.get();
         var ranges = new Ranges(now.held().texts(), now.wanted().texts());
         Metrics.Vitals vitals = metrics.vitals();
         Response answer = JsonOutput.object(200, json -> {

@@ -76,8 +76,12 @@ public record Call(Request request, RequestTarget target, Authorisation authoris
 
     /** @param staysWithin whether the read would by itself find nothing outside some ranges */
     public RangeSet readable(RangeSet wanted, Predicate<RangeSet> staysWithin) {
-        RangeSet covered =
-                scope.narrow(allowedPart(wanted, staysWithin), part -> isWithinScope() || staysWithin.test(part));
+        // A replica is current only once it holds its whole scope.
+        boolean takesWhatIsHeld = isWithinScope() && !"current".equals(parameter("wait_for"));
+        RangeSet covered = scope.narrow(
+                allowedPart(wanted, staysWithin),
+                part -> isWithinScope() || staysWithin.test(part),
+                kept -> takesWhatIsHeld || staysWithin.test(kept));
         authorisation.requireReadable(covered);
         return covered;
     }

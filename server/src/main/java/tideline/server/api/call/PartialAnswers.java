@@ -23,11 +23,19 @@ public final class PartialAnswers {
                         + " another replica, or add allow_partial=true (--allow-partial) to go by what it holds.");
     }
 
-    /** Even for a call that allows a partial answer, since a 404 would say that the record does not exist. */
-    public static Problem inPlaceOfMissing(BlockingReplica replica) {
-        return refusal(
-                replica,
-                "so it cannot tell whether the record exists. Ask again with wait_for=current, or ask another replica.");
+    /**
+     * The answer for a record, a field or a user that the store does not show. A restoring replica cannot say that it does
+     * not exist, even to a call that allows a partial answer.
+     *
+     * @param state from before the read
+     * @param detail for the 404
+     */
+    public static Problem absence(BlockingReplica replica, ReplicaState state, String detail) {
+        return state == ReplicaState.RESTORING
+                ? refusal(
+                        replica,
+                        "so it cannot tell whether that exists. Ask again with wait_for=current, or ask another replica.")
+                : new Problem(404, detail).withHeader(StateHeader.NAME, state.toString());
     }
 
     public static Problem inPlaceOfSync(BlockingReplica replica) {

@@ -8,12 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import tideline.record.Edit;
 import tideline.record.Key;
-import tideline.record.Merge;
-import tideline.record.Op;
-import tideline.record.Precondition;
 import tideline.record.range.RangeSet;
 import tideline.record.range.Scope;
 import tideline.server.api.auth.Authorisation;
@@ -28,7 +24,7 @@ public final class ScopeCheck {
     private static final int MOST_RANGES_IN_A_DETAIL = 8;
     private static final String ASK_A_DEPOT = "Ask a depot.";
 
-    private final Supplier<ScopeStatus> status;
+    private final Supplier<Holdings> status;
     private final Scope scope;
     private final Authorisation authorisation;
     private final Set<Key> updated = new HashSet<>();
@@ -36,7 +32,7 @@ public final class ScopeCheck {
     private boolean isWaitAhead;
     private boolean hasWrittenOutside;
 
-    public ScopeCheck(Supplier<ScopeStatus> status, Authorisation authorisation) {
+    public ScopeCheck(Supplier<Holdings> status, Authorisation authorisation) {
         this.status = status;
         this.scope = status.get().wanted();
         this.authorisation = authorisation;
@@ -63,7 +59,7 @@ public final class ScopeCheck {
     /** @param advice what the client can do instead, as whole sentences */
     public void require(Key key, String advice) {
         if (!scope.contains(key)) {
-            throw refusal(Problem.quote(key.collection() + "/" + key.id()), advice);
+            throw refusalOf(key, advice);
         }
         requireFetched(held -> held.contains(key));
     }
@@ -84,8 +80,16 @@ public final class ScopeCheck {
      * would say that no such record exists.
      *
      * @param takesPart whether the request will take an answer for only that part
+     * @param takesKeptPart the same, for the part that is held while the scope is being widened
      */
-    RangeSet narrow(RangeSet ranges, Predicate<RangeSet> takesPart) {
+    RangeSet narrow(RangeSet ranges, Predicate<RangeSet> takesPart, Predicate<RangeSet> takesKeptPart) {
+        Scope held = status.get().held();
+        if (!held.equals(scope) && !held.stored().contains(ranges)) {
+            RangeSet kept = ranges.intersect(held.chosen());
+            if (!kept.isEmpty() && takesKeptPart.test(kept)) {
+                return kept;
+            }
+        }
         if (scope.stored().contains(ranges)) {
             require(ranges);
             return ranges;
@@ -107,22 +111,17 @@ public final class ScopeCheck {
         updated.add(key);
     }
 
-    /** Refuses them all if one is outside the scope and would not do what it says without its record. */
-    public void requireWritable(List<Edit> edits) {
-        ScopeStatus now = status.get();
-        for (Edit edit : edits) {
-            if (now.held().contains(edit.key())) {
-                continue;
-            }
-            if (needOf(edit) instanceof String advice) {
-                require(edit.key(), advice);
-            } else if (edit.merge() == Merge.KEEP
-                    && edit.salvaged() == null
-                    && now.filling().contains(edit.key())) {
-                // It would replace all the values that the new store is about to get.
-                throw notFetched();
-            }
-        }
+    public boolean isUpdated(Key key) {
+        return updated.contains(key);
+    }
+
+    public Holdings holdings() {
+        return status.get();
+    }
+
+    /** For a record that is not held, and that the request needs. */
+    public Problem refusalOf(Key key, String advice) {
+        return scope.contains(key) ? notFetched() : refusal(Problem.quote(key.collection() + "/" + key.id()), advice);
     }
 
     public void noteSaved(List<Edit> edits) {
@@ -143,31 +142,9 @@ public final class ScopeCheck {
         }
     }
 
-    private static Problem notFetched() {
+    public static Problem notFetched() {
         return Problem.unavailable("This replica has yet to fetch that part of its new scope, and nothing was changed."
                 + " Wait until it is current, or ask a depot.");
-    }
-
-    /** Why an edit needs its record, and the way out. Null if it does not. */
-    private @Nullable String needOf(Edit edit) {
-        if (!(edit.precondition() instanceof Precondition.None)) {
-            return "It cannot check a condition on that record. Send this to a depot.";
-        }
-        if (!edit.resolves().isEmpty()) {
-            return "It cannot resolve that record's conflicts. Send this to a depot.";
-        }
-        if (edit.replaces() != null && edit.replaces().all().findAny().isPresent()) {
-            return "It cannot replace that record's values. Send this to a depot.";
-        }
-        if (updated.contains(edit.key())) {
-            return "It cannot update that record, whose counters and sets it has not seen. Send this to a depot.";
-        }
-        boolean removes = edit.op() == Op.DELETE || edit.fields().stream().anyMatch(field -> field.json() == null);
-        // A salvaged line lists what it removes.
-        if (removes && edit.merge() == Merge.KEEP && edit.salvaged() == null) {
-            return "With merge=keep it can remove only values that it has seen. Use merge=latest, or send this to a depot.";
-        }
-        return null;
     }
 
     /** It names only the part of the scope that the caller may read. */

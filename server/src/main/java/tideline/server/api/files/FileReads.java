@@ -45,7 +45,7 @@ public record FileReads(BlockingFiles files, RecordReads reads, Lineage lineage)
         Tag tag = call.parameter("tag") instanceof String text ? InputChecks.tag(text) : null;
         long deadlineNanos = System.nanoTime() + call.timeout().toNanos();
         ReplicaState state = reads.awaitCondition(call);
-        Found file = reads.inRecord(key, state, call, (stored, record) -> find(stored, record, field, tag));
+        Found file = reads.inRecord(key, state, call, (stored, record) -> find(stored, record, field, tag, state));
         FileId id = file.id();
 
         String entityTag = "\"" + id + "\"";
@@ -73,7 +73,7 @@ public record FileReads(BlockingFiles files, RecordReads reads, Lineage lineage)
                 part == null ? response : response.header("Content-Range", part.contentRange(id.sizeBytes())), state);
     }
 
-    private Found find(StoredRecord stored, Merged record, String name, @Nullable Tag tag) {
+    private Found find(StoredRecord stored, Merged record, String name, @Nullable Tag tag, ReplicaState state) {
         Field value = record.conflicts().stream()
                 .filter(conflict ->
                         conflict.field().name().equals(name) && conflict.tag().equals(tag))
@@ -82,16 +82,16 @@ public record FileReads(BlockingFiles files, RecordReads reads, Lineage lineage)
                 .or(() -> record.body().stream()
                         .filter(field -> field.name().equals(name))
                         .findFirst())
-                .orElseThrow(() -> new Problem(404, "The record has no field " + Problem.quote(name) + "."));
+                .orElseThrow(() -> reads.absence(state, "The record has no field " + Problem.quote(name) + "."));
         List<Tag> tags = FieldTags.of(value, stored);
         if (tag != null && !tags.contains(tag)) {
-            throw new Problem(404, "No value of the field " + Problem.quote(name) + " has that tag.");
+            throw reads.absence(state, "No value of the field " + Problem.quote(name) + " has that tag.");
         }
         if (value.json() instanceof byte[] json && FileReference.parse(json) instanceof FileReference reference) {
             return new Found(reference, lineage.writerOf((tag == null ? tags.getFirst() : tag).clock()));
         }
-        throw new Problem(
-                404,
+        throw reads.absence(
+                state,
                 "The field " + Problem.quote(name)
                         + " is no reference to a file. A reference has $file, bytes and root, as an upload gave them.");
     }

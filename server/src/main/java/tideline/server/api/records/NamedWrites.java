@@ -2,6 +2,7 @@ package tideline.server.api.records;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import tideline.clock.CausalContext;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -20,6 +21,15 @@ public record NamedWrites(BlockingReplica replica, GivenUpWrites givenUp) {
                 requireGivenUp(notIn(shown, named));
             }
         }
+    }
+
+    /** Those that it replaces or resolves. */
+    boolean areAllShown(Edit edit) {
+        List<Tag> tags = Stream.concat(
+                        edit.resolves().stream(),
+                        Stream.ofNullable(edit.replaces()).flatMap(NamedValues::all))
+                .toList();
+        return tags.isEmpty() || tags.stream().allMatch(shown()::covers);
     }
 
     private CausalContext shown() {

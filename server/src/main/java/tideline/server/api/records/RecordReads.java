@@ -246,6 +246,11 @@ public final class RecordReads {
         return state;
     }
 
+    /** See {@link PartialAnswers#absence}. */
+    public Problem absence(ReplicaState state, String detail) {
+        return PartialAnswers.absence(replica, state, detail);
+    }
+
     private interface Members {
         void write(View view, JsonGenerator json) throws IOException;
     }
@@ -315,12 +320,7 @@ public final class RecordReads {
     /** @param state from before the read, which a refusal carries too */
     private Merged shown(Key key, StoredRecord stored, ReplicaState state, OwnPut put, Call call) {
         if (!(stored.visible(key) instanceof Merged record)) {
-            throw state == ReplicaState.RESTORING
-                    ? PartialAnswers.inPlaceOfMissing(replica)
-                    : new Problem(
-                                    404,
-                                    "This replica holds no such record. Add wait_for=TAG if you expect a recent write.")
-                            .withHeader(StateHeader.NAME, state.toString());
+            throw absence(state, "This replica holds no such record. Add wait_for=TAG if you expect a recent write.");
         }
         if (PartialAnswers.areWithheld(state, call) && !put.accountsFor(stored)) {
             throw PartialAnswers.refusal(replica);

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +26,12 @@ import tideline.server.api.admin.Metrics;
 import tideline.server.api.auth.Tokens.Access;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
-import tideline.server.api.call.PartialAnswers;
+import tideline.server.api.call.Knowledge;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonInput;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.records.RepeatedWrites.Commit;
+import tideline.server.api.rules.CollectionRules;
 import tideline.server.api.rules.EntryPlaces;
 import tideline.server.api.rules.RuledWrites;
 import tideline.server.http.Problem;
@@ -39,7 +41,6 @@ import tideline.sync.model.BlindConditionException;
 import tideline.sync.model.BlindOutsideScopeException;
 import tideline.sync.model.ForeignSalvageException;
 import tideline.sync.model.ParkedOriginalsException;
-import tideline.sync.model.ReplicaState;
 import tideline.sync.model.RevertedException;
 import tideline.sync.model.WriteOutcome;
 
@@ -140,7 +141,7 @@ public final class RecordWrites {
             requireUploadInScope(edit, call);
         }
         if (isConditional(edit)
-                && replica.state() != ReplicaState.RESTORING
+                && call.scope().holdings().knowledgeOf(edit.key()) == Knowledge.HELD
                 && !preconditions.holdsNow(edit, call.request())
                 // A copy of a saved request fails its own condition, and only its bytes show that it is a copy.
                 && !repeats.mayBeCopy(call.request())) {
@@ -277,18 +278,14 @@ public final class RecordWrites {
 
     private Commit commit(List<Edit> edits, Function<EntryPlaces, @Nullable String> identity, Call call)
             throws IOException {
-        // Only now, since the copy of a request that was saved under an earlier scope must get its first answer.
-        call.scope().requireWritable(edits);
-        named.requireShown(edits);
         preconditions.admit(edits, call.request());
         rights.requireStill(edits, call);
-        ReplicaState state = replica.state();
-        if (PartialAnswers.areWithheld(state, call) && edits.stream().anyMatch(RecordWrites::isConditional)) {
-            throw PartialAnswers.refusal(replica);
-        }
+        Map<String, CollectionRules> rules = ruled.rulesFor(edits);
+        // Only now, since the copy of a request that was saved under an earlier scope must get its first answer.
+        new RecordNeeds(replica, named).require(edits, rules, call);
         long spell = ownPuts.spell();
         long start = System.nanoTime();
-        RuledWrites.Result result = ruled.write(edits, identity, call);
+        RuledWrites.Result result = ruled.write(edits, rules, identity, call);
         preconditions.release(call.request());
         return switch (result.outcome()) {
             case WriteOutcome.Saved(var tags) -> {

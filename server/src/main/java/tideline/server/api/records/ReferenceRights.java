@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Limit;
 import tideline.files.content.FileId;
-import tideline.files.content.FileReference;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -29,11 +28,10 @@ import tideline.server.http.Problem;
 import tideline.server.http.Quota;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.View;
-import tideline.sync.model.ReplicaState;
 
 /**
  * Whoever can store a reference to a file can then read the file. So a user may store only one that some record in the
- * user's own ranges already holds, as a shown or a conflicting value.
+ * user's own ranges already holds, at any depth of a shown or a conflicting value.
  *
  * <p>That is nearly always a record being written. Next comes the record in which the file was last uploaded or found.
  * Otherwise the ranges are searched, at the cost of a query without an index. Thread-safe.
@@ -52,7 +50,7 @@ public final class ReferenceRights {
     }
 
     void noteUpload(Edit edit) {
-        remember(Objects.requireNonNull(fileIn(edit.fields().getFirst())), edit.key());
+        remember(NestedReferences.in(edit.fields().getFirst()).getFirst(), edit.key());
     }
 
     void require(List<Edit> edits, Call call) throws IOException {
@@ -63,15 +61,13 @@ public final class ReferenceRights {
         Set<FileId> unproven = new HashSet<>();
         for (Edit edit : edits) {
             for (Field field : edit.fields()) {
-                if (fileIn(field) instanceof FileId file) {
-                    unproven.add(file);
-                }
+                unproven.addAll(NestedReferences.in(field));
             }
         }
         if (unproven.isEmpty()) {
             return;
         }
-        boolean wasRestoring = replica.state() == ReplicaState.RESTORING;
+        boolean wasRestoring = call.scope().holdings().isRestoring();
         RangeSet readable = call.scope().heldPartOf(caller.rights().readable());
         List<Key> likely = Stream.concat(edits.stream().map(Edit::key), lastHolders(unproven).stream())
                 .distinct()
@@ -125,8 +121,10 @@ public final class ReferenceRights {
     }
 
     private void strike(Field value, Key holder, Set<FileId> unproven) {
-        if (fileIn(value) instanceof FileId file && unproven.remove(file)) {
-            remember(file, holder);
+        for (FileId file : NestedReferences.in(value)) {
+            if (unproven.remove(file)) {
+                remember(file, holder);
+            }
         }
     }
 
@@ -139,11 +137,5 @@ public final class ReferenceRights {
         if (lastSeenIn.size() > MOST_REMEMBERED) {
             lastSeenIn.pollFirstEntry();
         }
-    }
-
-    private static @Nullable FileId fileIn(Field field) {
-        return field.json() instanceof byte[] json && FileReference.parse(json) instanceof FileReference reference
-                ? reference.id()
-                : null;
     }
 }

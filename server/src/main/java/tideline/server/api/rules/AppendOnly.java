@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tideline.base.budget.Limit;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.EntityTag;
@@ -18,6 +19,8 @@ import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Precondition;
+import tideline.record.merge.RecordState;
+import tideline.record.update.PartName;
 import tideline.server.api.json.CanonicalJson;
 import tideline.server.http.Problem;
 
@@ -43,7 +46,7 @@ final class AppendOnly {
                             + " is in an append-only collection, which takes no deletes.");
         }
         if (record == null) {
-            return keeping(edit, List.of(), edit.precondition()).replacing(Set.of());
+            return plain(keeping(edit, List.of(), edit.precondition()).replacing(Set.of()));
         }
         if (!onlyChooses(edit, record)) {
             throw new Problem(
@@ -58,6 +61,19 @@ final class AppendOnly {
                 edit,
                 resolves,
                 isAsStored ? new Precondition.Unchanged(Set.of(EntityTag.of(record))) : edit.precondition());
+    }
+
+    /**
+     * An update as the values that it would leave. As an increment or an addition it would be added to the value of a record
+     * that another replica has made, and leave no conflict.
+     */
+    private static Edit plain(Edit edit) {
+        if (!PartName.isAmong(edit.fields())) {
+            return edit;
+        }
+        var alone = new TrialRecord(edit.key(), RecordState.EMPTY, Limit.RULED_RECORD_BYTES::require);
+        alone.apply(edit);
+        return edit.withFields(alone.shown() instanceof Merged result ? List.copyOf(result.body()) : List.of());
     }
 
     private static Edit keeping(Edit edit, List<Tag> resolves, Precondition condition) {

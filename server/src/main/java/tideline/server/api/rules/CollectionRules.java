@@ -9,6 +9,7 @@ import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merge;
 import tideline.record.Op;
+import tideline.record.Precondition;
 
 /**
  * What a collection demands of writes. The rules are one record in {@link Key#USERS}, so they reach every replica, and only
@@ -61,6 +62,15 @@ public record CollectionRules(@Nullable RecordSchema schema, boolean isAppendOnl
             keepsHistory |= field.name().equals(HISTORY);
         }
         return new CollectionRules(schema, isAppendOnly, keepsHistory);
+    }
+
+    /** Whether the verdict on an edit depends on its record. */
+    public boolean readsRecordFor(Edit edit) {
+        return isAppendOnly
+                || (schema != null
+                        && (edit.op() == Op.PATCH
+                                || edit.replaces() != null
+                                || !(edit.precondition() instanceof Precondition.None)));
     }
 
     /** Whether it can refuse a write. */

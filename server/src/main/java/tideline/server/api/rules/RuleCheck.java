@@ -35,14 +35,6 @@ record RuleCheck(Map<String, CollectionRules> rules, View view, Runnable require
         }
     }
 
-    /** Whether the edit can pass or fail with its record unread. */
-    static boolean standsAlone(Edit edit, CollectionRules rules) {
-        return !rules.isAppendOnly()
-                && edit.op() != Op.PATCH
-                && edit.replaces() == null
-                && edit.precondition() instanceof Precondition.None;
-    }
-
     static String quote(Key key) {
         return Problem.quote(key.collection() + "/" + key.id());
     }
@@ -58,7 +50,7 @@ record RuleCheck(Map<String, CollectionRules> rules, View view, Runnable require
         }
         List<Edit> admitted = new ArrayList<>(edits);
         places.forEach((key, ofRecord) -> {
-            if (ofRecord.stream().allMatch(place -> standsAlone(edits.get(place), rulesOf(key)))) {
+            if (ofRecord.stream().map(edits::get).noneMatch(rulesOf(key)::readsRecordFor)) {
                 ofRecord.stream()
                         .map(edits::get)
                         .filter(edit -> edit.op() == Op.PUT)

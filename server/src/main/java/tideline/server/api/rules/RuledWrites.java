@@ -14,12 +14,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tideline.record.Edit;
 import tideline.record.Key;
-import tideline.record.Op;
 import tideline.record.origin.TooMuchToReplaceException;
 import tideline.record.update.WrongTypeException;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
-import tideline.server.api.call.PartialAnswers;
 import tideline.server.api.call.ReadScheduler;
 import tideline.store.api.View;
 import tideline.sync.model.WriteOutcome;
@@ -57,23 +55,28 @@ public final class RuledWrites {
         this.scheduler = scheduler;
     }
 
-    /** As {@link BlockingReplica#write}. */
-    public Result write(List<Edit> edits, Function<EntryPlaces, @Nullable String> identity, Call call)
+    /** A salvaged line obeys none, since it copies a write that was checked when it was made. */
+    public Map<String, CollectionRules> rulesFor(List<Edit> edits) {
+        return edits.getFirst().salvaged() == null ? directory.all() : Map.of();
+    }
+
+    /** As {@link BlockingReplica#write}, for edits whose records are held, as far as these rules need them. */
+    public Result write(
+            List<Edit> edits,
+            Map<String, CollectionRules> rules,
+            Function<EntryPlaces, @Nullable String> identity,
+            Call call)
             throws IOException {
-        Map<String, CollectionRules> rules = directory.all();
-        // A salvaged line copies a write that was checked when it was made.
         if (rules.isEmpty()
-                || edits.getFirst().salvaged() != null
                 || edits.stream().noneMatch(edit -> rules.containsKey(edit.key().collection()))) {
             return new Result(replica.write(edits, identity.apply(EntryPlaces.NONE)), EntryPlaces.NONE);
         }
-        edits.forEach(edit -> requireCheckable(edit, rules.get(edit.key().collection()), call));
         Set<Key> checked = edits.stream()
                 .filter(in(rules, CollectionRules::checks))
                 .map(Edit::key)
                 .collect(Collectors.toSet());
         try (var _ = turns.await(checked)) {
-            return writeWithHistory(checked.isEmpty() ? edits : admit(edits, rules, call), rules, identity);
+            return writeWithHistory(edits, checked.isEmpty() ? edits : admit(edits, rules, call), rules, identity);
         } catch (RuleCheck.UnmetCondition unmet) {
             return new Result(new WriteOutcome.PreconditionFailed(unmet.index), EntryPlaces.NONE);
         } catch (WrongTypeException | TooMuchToReplaceException refusal) {
@@ -83,20 +86,6 @@ public final class RuledWrites {
 
     private static Predicate<Edit> in(Map<String, CollectionRules> rules, Predicate<CollectionRules> test) {
         return edit -> test.test(rules.getOrDefault(edit.key().collection(), CollectionRules.NONE));
-    }
-
-    /** A put leaves its own body, whatever the record had. */
-    private void requireCheckable(Edit edit, @Nullable CollectionRules rules, Call call) {
-        if (rules == null || edit.op() == Op.PUT) {
-            return;
-        }
-        call.scope().require(edit.key(), "Its collection has rules, so only a put can be saved. Send this to a depot.");
-        if (rules.checks()
-                && !RuleCheck.standsAlone(edit, rules)
-                && PartialAnswers.areWithheld(replica.state(), call)) {
-            throw PartialAnswers.refusal(
-                    replica, "so it cannot check this write against its record, and nothing was saved.");
-        }
     }
 
     private List<Edit> admit(List<Edit> edits, Map<String, CollectionRules> rules, Call call) throws IOException {
@@ -130,16 +119,21 @@ public final class RuledWrites {
         }
     }
 
+    /** An entry describes what its client asked for. */
     private Result writeWithHistory(
-            List<Edit> edits, Map<String, CollectionRules> rules, Function<EntryPlaces, @Nullable String> identity)
+            List<Edit> edits,
+            List<Edit> admitted,
+            Map<String, CollectionRules> rules,
+            Function<EntryPlaces, @Nullable String> identity)
             throws IOException {
         Predicate<Edit> hasEntry = in(rules, CollectionRules::keepsHistory);
         List<Edit> all = new ArrayList<>();
-        for (Edit edit : edits) {
-            if (hasEntry.test(edit)) {
-                all.add(HistoryEntries.describing(edit, replica.storage().lineage()));
+        for (int i = 0; i < edits.size(); i++) {
+            if (hasEntry.test(edits.get(i))) {
+                all.add(HistoryEntries.describing(
+                        edits.get(i), replica.storage().lineage()));
             }
-            all.add(edit);
+            all.add(admitted.get(i));
         }
         var entries = EntryPlaces.of(edits.size(), place -> hasEntry.test(edits.get(place)));
         WriteOutcome outcome = replica.write(all, identity.apply(entries));

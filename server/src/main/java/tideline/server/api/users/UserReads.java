@@ -10,27 +10,28 @@ import tideline.server.api.auth.Principal;
 import tideline.server.api.auth.Privileges;
 import tideline.server.api.auth.Rights;
 import tideline.server.api.auth.Tokens.Access;
+import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
+import tideline.server.api.call.PartialAnswers;
 import tideline.server.api.call.ReadScheduler;
 import tideline.server.api.call.ReadScheduler.Reading;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.StateHeader;
 import tideline.server.api.records.RecordReads;
-import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.store.api.RecordCursor;
 import tideline.store.api.View;
 import tideline.sync.model.ReplicaState;
 
 /** The calls that show users and roles. They are the only ones that do, and they never show a token's whole hash. */
-public record UserReads(RecordReads reads, ReadScheduler scheduler) {
+public record UserReads(BlockingReplica replica, RecordReads reads, ReadScheduler scheduler) {
     private interface Members {
-        void write(View view, JsonGenerator json) throws IOException;
+        void write(View view, ReplicaState state, JsonGenerator json) throws IOException;
     }
 
     public Response list(Principal.Kind kind, Call call) throws IOException {
-        return object(call, (view, json) -> {
+        return object(call, (view, _, json) -> {
             json.writeArrayFieldStart(kind + "s");
             for (RecordCursor all = view.scan(Key.USERS, kind.idPrefix(), "");
                     all.nextRecord() instanceof Merged record; ) {
@@ -47,14 +48,16 @@ public record UserReads(RecordReads reads, ReadScheduler scheduler) {
 
     public Response get(Principal.Kind kind, Call call) throws IOException {
         String name = nameIn(call);
-        return object(call, (view, json) -> writeMembers(existing(Principal.read(view, kind, name)), json));
+        return object(
+                call,
+                (view, state, json) -> writeMembers(existing(Principal.read(view, kind, name), replica, state), json));
     }
 
     public Response tokens(Call call) throws IOException {
         String name = nameIn(call);
-        return object(call, (view, json) -> {
-            List<Principal.Issued> tokens =
-                    existing(Principal.read(view, Principal.Kind.USER, name)).tokens();
+        return object(call, (view, state, json) -> {
+            List<Principal.Issued> tokens = existing(Principal.read(view, Principal.Kind.USER, name), replica, state)
+                    .tokens();
             json.writeArrayFieldStart("tokens");
             for (Principal.Issued issued : tokens) {
                 json.writeStartObject();
@@ -83,10 +86,12 @@ public record UserReads(RecordReads reads, ReadScheduler scheduler) {
         return InputChecks.userName(call.target().path().get(2));
     }
 
-    static Principal existing(Principal principal) {
+    /** @param state from before it was read */
+    static Principal existing(Principal principal, BlockingReplica replica, ReplicaState state) {
         if (!principal.exists()) {
-            throw new Problem(
-                    404,
+            throw PartialAnswers.absence(
+                    replica,
+                    state,
                     "This replica knows no such %s. Make one with PUT /v1/%ss/%s."
                             .formatted(principal.kind(), principal.kind(), principal.name()));
         }
@@ -95,7 +100,8 @@ public record UserReads(RecordReads reads, ReadScheduler scheduler) {
 
     private Response object(Call call, Members members) throws IOException {
         ReplicaState state = reads.awaitRestored(call);
-        Reading reading = Reading.ofView((view, out) -> JsonOutput.writeObject(out, json -> members.write(view, json)));
+        Reading reading =
+                Reading.ofView((view, out) -> JsonOutput.writeObject(out, json -> members.write(view, state, json)));
         return StateHeader.stamp(
                 Response.of(200, JsonOutput.JSON_TYPE, out -> scheduler.run(reading, call.request(), out)), state);
     }

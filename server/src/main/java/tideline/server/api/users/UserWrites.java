@@ -24,6 +24,7 @@ import tideline.server.api.records.WriteRights;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.store.api.View;
+import tideline.sync.model.ReplicaState;
 
 /** The calls that change users, their tokens and roles. */
 public record UserWrites(BlockingReplica replica, WriteRights rights, RecordWrites writes) {
@@ -54,7 +55,8 @@ public record UserWrites(BlockingReplica replica, WriteRights rights, RecordWrit
                 : Privileges.expiryIn(InputNode.parse(body, "the token")
                         .givenMembers(List.of(Privileges.EXPIRY))
                         .get(Privileges.EXPIRY));
-        Principal user = UserReads.existing(readToGrant(Principal.Kind.USER, call));
+        ReplicaState state = replica.state();
+        Principal user = UserReads.existing(readToGrant(Principal.Kind.USER, call), replica, state);
         Limit.USER_TOKENS.require(user.tokens().size() + 1);
         String secret = UserToken.newSecretFor(user.name());
         UserToken token = requireNonNull(UserToken.of(secret));

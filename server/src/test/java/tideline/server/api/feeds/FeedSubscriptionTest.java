@@ -29,8 +29,8 @@ import tideline.server.api.auth.Caller;
 import tideline.server.api.auth.Tokens.Access;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
+import tideline.server.api.call.Holdings;
 import tideline.server.api.call.ScopeCheck;
-import tideline.server.api.call.ScopeStatus;
 import tideline.server.api.call.Subscribers;
 import tideline.server.http.BodyBudget;
 import tideline.server.http.Handler;
@@ -100,7 +100,7 @@ class FeedSubscriptionTest implements Handler {
                 request,
                 request.target(),
                 authorisation,
-                new ScopeCheck(() -> new ScopeStatus(Scope.ALL, Scope.ALL, Scope.ALL), authorisation)));
+                new ScopeCheck(() -> new Holdings(Scope.ALL, Scope.ALL, Scope.ALL, false), authorisation)));
     }
 
     @Override

@@ -3,6 +3,7 @@ package tideline.server.api.users;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,10 +44,21 @@ class FileRightsTest {
                 .expect(403);
         ann.call("POST", "/v1/batch", line.formatted("D025") + line.formatted("D026"))
                 .expect(403);
-        ann.put(OWN, "{'photo':{'inside':" + secret + "},'list':[" + secret + "]}")
-                .expect(200);
+        for (String nest : List.of("{'inside':%s}", "[%s]", "[" + "9".repeat(999) + ",{'é':[1, %s]}]")) {
+            ann.put(OWN, "{'kept':" + nest.replace("%s", secret) + "}").expect(403);
+        }
         ann.put(OWN, "{'photo':" + secret + "}").expect(403);
         ann.get(OWN + "/files/photo").expect(404);
+    }
+
+    @Test
+    void aUserTakesAFileBackOutOfAList() throws Exception {
+        String first = upload(ann, OWN, "first");
+        ann.call("PATCH", OWN, "{'earlier':[{'é':1, 'file': " + first + " }]}").expect(200);
+        upload(ann, OWN, "better");
+
+        ann.call("PATCH", OWN, "{'photo':" + first + "}").expect(200);
+        assertEquals("first", ann.get(OWN + "/files/photo").text());
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,30 @@ class ScopedReplicaTest {
         assertEquals("defects/D020..D039", narrowed.header("Tideline-Scope"));
         assertTrue(train.get("/v1/records/defects").text().contains("within=scope"));
         assertFalse(train.get("/v1/records/assets").text().contains("within=scope"));
+    }
+
+    @Test
+    void aBoundThatEndsInHalfASurrogatePairDoesNotPassForOneWithinTheScope() throws Exception {
+        query("", "{'_id':{'$gte':'D020','$lt':'Z\\ud83d'}}").expect(421);
+        query("", "{'_id':{'$gte':'A\\ud83d','$lt':'D030'}}").expect(421);
+        assertEquals(List.of("D020"), ids(query("", "{'_id':{'$gte':'D020','$lt':'D030','$lte':'Z\\ud83d'}}")));
+    }
+
+    @Test
+    void theLargestScopeIsAbridgedInHeadersSoThatEveryClientAndProxyTakesThem() throws Exception {
+        train.replica().close();
+        startTrain(IntStream.range(0, Scope.MAX_RANGES)
+                .mapToObj(i -> "defects/%s%03d".formatted("é".repeat(10), 2 * i))
+                .toArray(String[]::new));
+
+        for (Answer answer : List.of(
+                train.get("/v1/records/defects?within=scope&wait_for=current&timeout=80s")
+                        .expect(200),
+                train.call("DELETE", OUTSIDE, "").expect(421))) {
+            String header = answer.header("Tideline-Scope");
+            assertTrue(
+                    header.length() < 3_100 && header.startsWith("defects/%C3%A9") && header.endsWith(", ..."), header);
+        }
     }
 
     @Test
