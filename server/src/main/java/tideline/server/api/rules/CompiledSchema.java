@@ -18,11 +18,13 @@ import com.networknt.schema.SchemaException;
 import com.networknt.schema.SchemaLocation;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SchemaRegistryConfig;
+import com.networknt.schema.dialect.Dialect;
 import com.networknt.schema.dialect.Dialects;
 import com.networknt.schema.path.PathType;
 import com.networknt.schema.regex.RegularExpression;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -48,6 +50,8 @@ final class CompiledSchema {
             .nodeFactory(new BoundedNumbers())
             .build();
 
+    private static final Dialect DIALECT = ExactKeywords.dialect();
+
     private final Map<String, Regex> patterns = new ConcurrentHashMap<>();
     private final AtomicInteger patternsSize = new AtomicInteger();
     private final Schema schema;
@@ -56,7 +60,7 @@ final class CompiledSchema {
         SchemaRegistryConfig config =
                 plainConfig().regularExpressionFactory(this::pattern).build();
         schema = SchemaRegistry.withDialect(
-                        Dialects.getDraft202012(),
+                        DIALECT,
                         registry ->
                                 registry.schemaRegistryConfig(config).schemaLoader(loader -> loader.allow(_ -> false)))
                 .getSchema(parse(json));
@@ -157,14 +161,27 @@ final class CompiledSchema {
         }
     }
 
-    /** One division of 1e999999999, for {@code multipleOf}, would take hours. Jackson itself bounds the written digits. */
+    /**
+     * One division of 1e999999999, for {@code multipleOf}, would take hours. Jackson itself bounds the written digits.
+     *
+     * <p>Each value also gets one kind of node, however it was written. The library tells {@code 7} from {@code 7.0}, and cuts
+     * a whole decimal to 64 bits.
+     */
     private static final class BoundedNumbers extends JsonNodeFactory {
         private static final long serialVersionUID = 1;
 
         @Override
         public ValueNode numberNode(BigDecimal value) {
             Limit.SCHEMA_NUMBER_DIGITS.require(Math.abs((long) value.scale()));
-            return super.numberNode(value);
+            BigDecimal shortest = value.stripTrailingZeros();
+            if (shortest.scale() > 0) {
+                return super.numberNode(shortest);
+            }
+            BigInteger whole = shortest.toBigInteger();
+            if (whole.bitLength() < Integer.SIZE) {
+                return numberNode(whole.intValue());
+            }
+            return whole.bitLength() < Long.SIZE ? numberNode(whole.longValue()) : numberNode(whole);
         }
     }
 }
