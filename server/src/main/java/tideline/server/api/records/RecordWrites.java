@@ -33,6 +33,7 @@ import tideline.server.api.json.JsonOutput;
 import tideline.server.api.records.RepeatedWrites.Commit;
 import tideline.server.api.rules.CollectionRules;
 import tideline.server.api.rules.EntryPlaces;
+import tideline.server.api.rules.RefusedEdit;
 import tideline.server.api.rules.RuledWrites;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
@@ -195,13 +196,20 @@ public final class RecordWrites {
     }
 
     private List<Tag> saveBatch(Merge merge, Call call) throws IOException {
+        var places = new BatchPlaces();
         List<Edit> edits = admitted(
                 BatchParser.parse(
                         call.request().body(BatchParser.MAX_BYTES, BatchParser.TOO_LARGE),
                         merge,
-                        new UpdateParser(call.scope()::noteUpdate)),
+                        new UpdateParser(call.scope()::noteUpdate),
+                        places),
                 call);
-        return save(edits, edits, call);
+        return save(
+                edits,
+                edits,
+                call,
+                () -> references.require(edits, call),
+                refused -> places.blame(refused.place(), refused.problem()));
     }
 
     /** Salvaged lines choose their own stamps, and each batch of them adds a clock to the fleet's lineage. */
@@ -254,15 +262,25 @@ public final class RecordWrites {
         return save(asked, edits, call, () -> references.require(edits, call));
     }
 
-    /** @param ofReferences is left out for a copy of a request, whose references may since have been replaced */
     private List<Tag> save(List<Edit> asked, List<Edit> edits, Call call, Check ofReferences) throws IOException {
+        return save(asked, edits, call, ofReferences, RefusedEdit::problem);
+    }
+
+    /** @param ofReferences is left out for a copy of a request, whose references may since have been replaced */
+    private List<Tag> save(
+            List<Edit> asked, List<Edit> edits, Call call, Check ofReferences, Function<RefusedEdit, Problem> wording)
+            throws IOException {
         if (edits.isEmpty()) {
             return List.of();
         }
         rights.require(edits, call);
         List<Tag> tags = repeats.saveOnce(call, signed(asked, call), identity -> {
             ofReferences.run();
-            return commit(signed(edits, call), identity, call);
+            try {
+                return commit(signed(edits, call), identity, call);
+            } catch (RefusedEdit refused) {
+                throw wording.apply(refused);
+            }
         });
         call.scope().noteSaved(edits);
         return tags;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import tideline.base.budget.Limit;
+import tideline.base.budget.LimitExceededException;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
@@ -17,7 +18,8 @@ import tideline.server.http.Problem;
 import tideline.store.api.View;
 
 /**
- * Holds the edits of one request against their collections' rules. Each is checked as if those before it had been saved.
+ * Holds the edits of one request against their collections' rules. Each is tried as if those before it had been saved, and a
+ * schema judges each record as its last edit leaves it, since all are saved at one instant.
  *
  * @param requireTime is run often, and throws to end the check
  * @param requireSize is told the bytes of each record before it is merged or parsed, and may throw too
@@ -39,7 +41,11 @@ record RuleCheck(Map<String, CollectionRules> rules, View view, Runnable require
         return Problem.quote(key.collection() + "/" + key.id());
     }
 
-    /** The edits as they must be saved. It goes record by record, so that only one is in memory. */
+    /**
+     * The edits as they must be saved. It goes record by record, so that only one is in memory.
+     *
+     * @throws RefusedEdit for the first that breaks a rule
+     */
     List<Edit> admit(List<Edit> edits) {
         Map<Key, List<Integer>> places = new LinkedHashMap<>();
         for (int i = 0; i < edits.size(); i++) {
@@ -49,17 +55,32 @@ record RuleCheck(Map<String, CollectionRules> rules, View view, Runnable require
             }
         }
         List<Edit> admitted = new ArrayList<>(edits);
-        places.forEach((key, ofRecord) -> {
-            if (ofRecord.stream().map(edits::get).noneMatch(rulesOf(key)::readsRecordFor)) {
-                ofRecord.stream()
-                        .map(edits::get)
-                        .filter(edit -> edit.op() == Op.PUT)
-                        .forEach(put -> requireValid(key, put.fields()));
-            } else {
-                tryOut(key, ofRecord, admitted);
+        RefusedEdit first = null;
+        for (List<Integer> ofRecord : places.values()) {
+            if (first != null && first.place() < ofRecord.getFirst()) {
+                break;
             }
-        });
+            try {
+                admit(ofRecord, admitted);
+            } catch (RefusedEdit refused) {
+                first = first == null || refused.place() < first.place() ? refused : first;
+            }
+        }
+        if (first != null) {
+            throw first;
+        }
         return admitted;
+    }
+
+    /** @param places of one record's edits */
+    private void admit(List<Integer> places, List<Edit> edits) {
+        Edit last = edits.get(places.getLast());
+        Key key = last.key();
+        if (places.stream().map(edits::get).anyMatch(rulesOf(key)::readsRecordFor)) {
+            tryOut(key, places, edits);
+        } else if (last.op() == Op.PUT) {
+            blaming(places.getLast(), () -> requireValid(key, last.fields()));
+        }
     }
 
     private void tryOut(Key key, List<Integer> places, List<Edit> edits) {
@@ -73,13 +94,28 @@ record RuleCheck(Map<String, CollectionRules> rules, View view, Runnable require
             if (!Precondition.holds(edit.precondition(), record::shown)) {
                 throw new UnmetCondition(place);
             }
-            if (rulesOf(key).isAppendOnly()) {
-                edits.set(place, AppendOnly.admit(edit, record.shown(), place == places.getFirst()));
-            }
-            record.apply(edits.get(place));
-            if (rulesOf(key).schema() != null && record.shown() instanceof Merged result) {
-                requireValid(key, result.body());
-            }
+            blaming(place, () -> {
+                if (rulesOf(key).isAppendOnly()) {
+                    edits.set(place, AppendOnly.admit(edit, record.shown(), place == places.getFirst()));
+                }
+                record.apply(edits.get(place));
+            });
+        }
+        if (rulesOf(key).schema() != null && record.shown() instanceof Merged result) {
+            blaming(places.getLast(), () -> requireValid(key, result.body()));
+        }
+    }
+
+    private static void blaming(int place, Runnable check) {
+        try {
+            check.run();
+        } catch (Problem problem) {
+            throw new RefusedEdit(place, problem);
+        } catch (LimitExceededException exceeded) {
+            // The time is the whole request's.
+            throw exceeded.limit() == Limit.RULE_CHECK_SECONDS
+                    ? exceeded
+                    : new RefusedEdit(place, Problem.over(exceeded.limit()));
         }
     }
 

@@ -35,7 +35,8 @@ class BatchFuzzTest {
     void whateverIsLetInCanBeLoggedAndVerified(byte[] body) {
         List<Edit> edits;
         try {
-            edits = BatchParser.parse(body == null ? new byte[0] : body, Merge.KEEP, new UpdateParser(_ -> {}));
+            edits = BatchParser.parse(
+                    body == null ? new byte[0] : body, Merge.KEEP, new UpdateParser(_ -> {}), new BatchPlaces());
         } catch (Problem refusal) {
             assertTrue(refusal.status() == 400 || refusal.status() == 413);
             return;

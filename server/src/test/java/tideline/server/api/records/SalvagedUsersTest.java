@@ -15,7 +15,11 @@ class SalvagedUsersTest {
                 "{'op':'salvaged-patch','collection':'_users','id':'user:ann','merge':'latest','body':{'removal:1':true},"
                         + "'written_by':'root','salvaged':{'tag':'x:0123456789abcdef:1','stamp':'1'}}";
 
-        Edit edit = BatchParser.parse(line.replace('\'', '"').getBytes(UTF_8), Merge.KEEP, new UpdateParser(_ -> {}))
+        Edit edit = BatchParser.parse(
+                        line.replace('\'', '"').getBytes(UTF_8),
+                        Merge.KEEP,
+                        new UpdateParser(_ -> {}),
+                        new BatchPlaces())
                 .getFirst();
 
         assertEquals(new Key(Key.USERS, "user:ann"), edit.key());

@@ -82,6 +82,30 @@ class RulesTest {
     }
 
     @Test
+    void aRecordIsJudgedAsItsLastLineLeavesIt() throws Exception {
+        setRules(STOCK).expect(200);
+        depot.call("POST", "/v1/batch", line("put", "{'note':'first part'}") + line("patch", "{'bolts':1}"))
+                .expect(200);
+        depot.call("POST", "/v1/batch", line("put", "{'bolts':1}") + line("put", "{'note':'last'}"))
+                .expect(422);
+    }
+
+    @Test
+    void aRefusalNamesTheFirstLineThatBreaksARule() throws Exception {
+        setRules(STOCK).expect(200);
+        String good = line("put", "{'bolts':1}");
+        String bad = line("patch", "{'bolts':-1}");
+        String otherBad = line("put", "{}").replace("'1'", "'2'");
+
+        assertRefused(depot.call("POST", "/v1/batch", good + "\n" + otherBad + bad), "because of line 3. It was");
+        assertRefused(depot.call("POST", "/v1/batch", "[" + good + "," + bad + "]"), "because of element 2. ");
+        assertRefused(depot.call("POST", "/v1/batch", good + line("put", "{'bolts':1e9999}")), "of line 2. ");
+        setRules("{'append_only':true}").expect(200);
+        assertTrue(
+                depot.call("POST", "/v1/batch", good + good).expect(409).text().contains("of line 2. "));
+    }
+
+    @Test
     void aValueThatARemovalWouldUncoverIsCheckedToo() throws Exception {
         depot.put(record, "{'bolts':'banana'}").expect(200);
         setRules(STOCK).expect(200);
