@@ -29,7 +29,7 @@ A process that is given its own checkpoint compares only its own heads, so retur
 
 **Not caught:** a fork whose write is out of reach at either replica, and one fork in 65,535. The copy mixes the branches until the repair, whose copies are ordinary writes and so reach it. If the fork is mended by replacing a store instead, the copy stays wrong until those records change or it syncs afresh. This is by reading, and it is preventable: a running hash for each clock, carried by snapshots too, would catch it. That would be paid for on every write, and was not built. A hash of the records in the checkpoint does not work, because the replica no longer has the old values to check it against.
 
-**Lost writes.** A checkpoint that names lost writes would get 503 for ever. A current replica resets it if it is their writer, or the writer is retired. A depot also does so once the writer has been current with nothing to send for 20 s. Another train cannot know that, and answers 503. A wrong guess gives an announced reset to a state that the replica shows.
+**Lost writes.** A checkpoint that names lost writes would get 503 for ever. A current replica resets it if it is their writer, or the writer is retired. A depot also does so once the writer has stayed current, and has had nothing to send, and a train does so for its own depot's writes ([N859](bugs/N859-lost-writes-never-reset-a-copy.md)). For other writers a train answers 503. A wrong guess gives an announced reset to a state that the replica shows.
 
 ## The size of a checkpoint
 

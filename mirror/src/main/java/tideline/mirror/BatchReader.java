@@ -1,7 +1,6 @@
 package tideline.mirror;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.Supplier;
@@ -12,37 +11,42 @@ final class BatchReader implements AutoCloseable {
     private static final int BATCH_CHARS = 2 << 20;
     private static final int MOST_BATCHES = 32;
 
-    private final Sync sync;
-    private final BlockingQueue<Supplier<RowBatch>> read = new ArrayBlockingQueue<>(MOST_BATCHES);
-    private final List<RowBatch> taken = new ArrayList<>();
+    /** @param batch throws, if the sync has failed here */
+    private record Read(Supplier<RowBatch> batch, boolean hasCheckpoint) {}
+
+    private final Supplier<Optional<Sync.Event>> events;
+    private final Runnable endSync;
+    private final BlockingQueue<Read> read = new ArrayBlockingQueue<>(MOST_BATCHES);
     private final Thread thread;
 
     /** Takes over the sync. */
     BatchReader(Sync sync) {
-        this.sync = sync;
+        this(sync::next, sync::close);
+    }
+
+    BatchReader(Supplier<Optional<Sync.Event>> events, Runnable endSync) {
+        this.events = events;
+        this.endSync = endSync;
         this.thread = Thread.ofPlatform().daemon().name("sync-reader").start(this::run);
     }
 
     /**
      * Waits for a batch. If several checkpoints have come, it reaches to the last, so a database that has fallen behind writes
-     * each busy record once for all of them. Throws what the sync threw.
+     * each busy record once for all of them. Otherwise it takes one, so that reading never pauses
+     * for long, since a replica hangs up on a client that reads nothing. Throws what the sync threw.
      */
     RowBatch next() throws InterruptedException {
-        if (taken.isEmpty()) {
-            List<Supplier<RowBatch>> ready = new ArrayList<>(List.of(read.take()));
-            read.drainTo(ready);
-            ready.forEach(batch -> taken.add(batch.get()));
-        }
-        RowBatch joined = taken.removeFirst();
-        while (taken.stream().anyMatch(batch -> batch.checkpoint() != null)) {
-            joined.append(taken.removeFirst());
+        RowBatch joined = read.take().batch().get();
+        int more = read.stream().map(Read::hasCheckpoint).toList().lastIndexOf(true) + 1;
+        for (int i = 0; i < more; i++) {
+            joined.append(read.take().batch().get());
         }
         return joined;
     }
 
     @Override
     public void close() {
-        sync.close();
+        endSync.run();
         thread.interrupt();
     }
 
@@ -51,9 +55,10 @@ final class BatchReader implements AutoCloseable {
             try {
                 readAll();
             } catch (RuntimeException | Error failure) {
-                read.put(() -> {
+                Supplier<RowBatch> failing = () -> {
                     throw failure;
-                });
+                };
+                read.put(new Read(failing, false));
             }
         } catch (InterruptedException _) {
             // It has been closed.
@@ -62,11 +67,11 @@ final class BatchReader implements AutoCloseable {
 
     private void readAll() throws InterruptedException {
         var batch = new RowBatch();
-        while (sync.next().orElse(null) instanceof Sync.Event event) {
+        while (events.get().orElse(null) instanceof Sync.Event event) {
             batch.add(event);
             if (batch.checkpoint() != null || batch.sizeChars() >= BATCH_CHARS) {
                 RowBatch full = batch;
-                read.put(() -> full);
+                read.put(new Read(() -> full, full.checkpoint() != null));
                 batch = new RowBatch();
             }
         }

@@ -152,6 +152,18 @@ class SyncTest {
         assertEquals(List.of("reset"), copy.syncExactly(depot));
     }
 
+    @Test
+    void andSoItIsAtATrainOfThatDepot() throws Exception {
+        start(LONG_LOG, TRAIN);
+        fleet.tunnel(TRAIN).enter();
+        put(depot, "lost");
+        copy.syncExactly(depot);
+        depot = fleet.wipe(HUB);
+        fleet.converge();
+
+        assertEquals(List.of("reset", "+a", "+b", "+c"), copy.syncExactly(train));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aLiveSyncShowsEachBatchWholeAndItsCheckpointsCanBeResumed(boolean abbreviates) throws Exception {
