@@ -85,7 +85,6 @@ export async function sendOnce<T>(
   }) => Promise<{ data?: T; error?: unknown; response: Response }>,
 ): Promise<{ data: T; response: Response }> {
   const key = keyFor(options, lastDisks.get(http));
-  const sentMillis = Date.now();
   for (let sends = 1; ; sends++) {
     const diskId = key.diskId ?? (key.isRetry ? UNKNOWN_DISK : undefined);
     const call = send({ "Idempotency-Key": key.text, ...(diskId && { "Tideline-Disk-Id": diskId }) });
@@ -99,8 +98,8 @@ export async function sendOnce<T>(
       const { headers } = (await call).response;
       const keptMillis = Number(headers.get("Tideline-Keys-Kept-Millis") ?? Infinity);
       const refusingDisk = headers.get("Tideline-Disk-Id");
-      // Otherwise the replica has started again, or dropped keys, since this call began, or has seen its key before.
-      if (!refusingDisk && keptMillis > Date.now() - sentMillis) throw error;
+      // Otherwise the replica has started again, or dropped keys, since the key was first sent, or has seen it before.
+      if (!refusingDisk && keptMillis > key.ageMillis()) throw error;
       if (refusingDisk) lastDisks.set(http, refusingDisk);
       const isNew = refusingDisk && keptMillis > key.ageMillis();
       if (isNew) key.diskId = refusingDisk;

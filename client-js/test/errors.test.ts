@@ -347,7 +347,10 @@ test("resolving replaces no change to a counter or a set that came late, under t
 
 test("no part of a backup that a proxy has ended properly passes for the whole", async () => {
   const empty = "\0\0\0\0sum.";
-  const backup = `tideline backup\n\0\0\0\x02sum.\x03h\0\0\0\x08sum.${empty.repeat(3)}`;
+  const backupOf = (header: string, sections: number) =>
+    `tideline backup\n\0\0\0${String.fromCharCode(header.length)}sum.${header}\0\0\0\x08sum.${empty.repeat(1 + sections)}`;
+  const scoped = "\x05\x01t\x07\x02md\x01clock id\x09\x0b\x02\x0c\x01";
+  const backups = [backupOf("\x03h", 2), backupOf("\x04h", 3), backupOf(scoped, 2), backupOf(`${scoped}\x0c\x01`, 3)];
   const download = async (...pieces: string[]) => {
     const body = new ReadableStream({
       start(controller) {
@@ -359,8 +362,21 @@ test("no part of a backup that a proxy has ended properly passes for the whole",
     return new Response(await new Tideline({ url: "http://replica", fetch }).backup()).text();
   };
 
-  for (let length = 1; length < backup.length; length++) {
-    await assert.rejects(download(backup.slice(0, length)), { name: "NoAnswer" });
-    assert.equal(await download(backup.slice(0, length), backup.slice(length)), backup);
+  for (const backup of backups) {
+    for (let length = 1; length < backup.length; length++) {
+      await assert.rejects(download(backup.slice(0, length)), { name: "NoAnswer" });
+      assert.equal(await download(backup.slice(0, length), backup.slice(length)), backup);
+    }
   }
+});
+
+test("the refusal of a retry is no answer unless the replica's keys reach back to its first attempt", async () => {
+  const retryAfter = (ageMillis: number) => {
+    const headers = { "Tideline-State": "current", "Tideline-Keys-Kept-Millis": "3600000" };
+    const fetch = async () => Response.json({ detail: "it exists" }, { status: 412, headers });
+    const key = { idempotencyKey: `aged-${ageMillis}`, keyCreated: new Date(Date.now() - ageMillis) };
+    return new Tideline({ url: "http://replica", fetch }).collection("stock").put("S1", {}, key);
+  };
+  await assert.rejects(retryAfter(7_200_000), { name: "NoAnswer" });
+  await assert.rejects(retryAfter(1_000), { name: "Refused", status: 412 });
 });

@@ -126,7 +126,7 @@ final class Http implements AutoCloseable {
     private Download stream(HttpUriRequestBase request, boolean marksEnd) {
         try {
             var context = HttpClientContext.create();
-            return bodyOf(accepted(request, sendOnce(request, context)), marksEnd, request, context);
+            return bodyOf(accepted(request, sendOnce(request, context), null), marksEnd, request, context);
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }
@@ -164,7 +164,7 @@ final class Http implements AutoCloseable {
         headers.forEach(request::setHeader);
         try {
             var context = HttpClientContext.create();
-            ClassicHttpResponse response = accepted(request, sendOnce(request, context));
+            ClassicHttpResponse response = accepted(request, sendOnce(request, context), null);
             return new FileField.Content(
                     bodyOf(response, false, request, context),
                     response.getEntity().getContentLength(),
@@ -244,8 +244,11 @@ final class Http implements AutoCloseable {
 
     private Answer exchange(HttpUriRequestBase request, @Nullable IdempotencyKey key) {
         try {
+            KeyedWrite write = key == null ? null : new KeyedWrite(SentKeys.OF_PROCESS, key, lastDisk);
             ClassicHttpResponse response = accepted(
-                    request, key == null ? sendOnce(request, HttpClientContext.create()) : sendKeyed(request, key));
+                    request,
+                    write == null ? sendOnce(request, HttpClientContext.create()) : sendKeyed(request, write),
+                    write);
             return new Answer(
                     response.getCode(), readAndClose(response), entityTagOf(response), isOutsideScope(response));
         } catch (IOException e) {
@@ -253,8 +256,7 @@ final class Http implements AutoCloseable {
         }
     }
 
-    private ClassicHttpResponse sendKeyed(HttpUriRequestBase request, IdempotencyKey key) throws IOException {
-        var write = new KeyedWrite(SentKeys.OF_PROCESS, key, lastDisk);
+    private ClassicHttpResponse sendKeyed(HttpUriRequestBase request, KeyedWrite write) throws IOException {
         while (true) {
             var context = HttpClientContext.create();
             context.setAttribute(CheckingExecutor.KEYED_WRITE, write);
@@ -283,7 +285,8 @@ final class Http implements AutoCloseable {
         }
     }
 
-    private ClassicHttpResponse accepted(HttpUriRequestBase request, ClassicHttpResponse response) throws IOException {
+    private ClassicHttpResponse accepted(
+            HttpUriRequestBase request, ClassicHttpResponse response, @Nullable KeyedWrite write) throws IOException {
         // A proxy may have passed a write on before it failed, and its 404 or its empty 200 says nothing of any record.
         if (!response.containsHeader("Tideline-State")) {
             request.cancel();
@@ -304,7 +307,7 @@ final class Http implements AutoCloseable {
         }
         if (response.getCode() != 200 && response.getCode() != 202 && response.getCode() != 206) {
             Refused refused = refusal(response.getCode(), readAndClose(response));
-            if (KeyedWrite.mayHaveBeenSaved(response)) {
+            if (write != null && write.mayHaveBeenSaved(response)) {
                 throw noAnswer("it may have saved this key's first request. It now says: " + refused.getMessage());
             }
             throw refused;

@@ -65,8 +65,10 @@ final class KeyedWrite {
     }
 
     /** Whether this refusal leaves open that an earlier request with its key was saved. */
-    static boolean mayHaveBeenSaved(HttpResponse refusal) {
-        return refusal.containsHeader(DISK_ID) || (refusal.containsHeader(KEYS_KEPT) && keysKeptMillis(refusal) == 0);
+    boolean mayHaveBeenSaved(HttpResponse refusal) {
+        long ageMillis = isRetry && first != null ? first.age().toMillis() : 0;
+        return refusal.containsHeader(DISK_ID)
+                || (refusal.containsHeader(KEYS_KEPT) && keysKeptMillis(refusal) <= ageMillis);
     }
 
     private static long keysKeptMillis(HttpResponse answer) {

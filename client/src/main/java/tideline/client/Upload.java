@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,20 +25,35 @@ public record Upload(
         @Nullable String ifMatch,
         @Nullable String ifNoneMatch,
         @Nullable List<Tag> replaces) {
-    /** The stream is closed once it has been sent. Under an idempotency key, it may be opened again to resend it. */
+    /** The stream is closed once it has been sent. Under an idempotency key, it may be opened again to resend it, and must then give the same bytes. */
     public interface Source {
         InputStream open() throws IOException;
     }
 
-    /** @param type such as {@code image/jpeg} */
+    /**
+     * A pipe or a device can be sent only once, so a second try with the same upload fails and saves nothing.
+     *
+     * @param type such as {@code image/jpeg}
+     */
     public static Upload of(Path file, String type) throws IOException {
         BasicFileAttributes found = Files.readAttributes(file, BasicFileAttributes.class);
         if (found.isDirectory()) {
             throw new IllegalArgumentException(file + " is a folder");
         }
         // The files in /proc say that they are empty.
-        return of(
-                () -> Files.newInputStream(file), found.isRegularFile() && found.size() > 0 ? found.size() : -1, type);
+        return found.isRegularFile()
+                ? of(() -> Files.newInputStream(file), found.size() > 0 ? found.size() : -1, type)
+                : of(openingOnce(file), -1, type);
+    }
+
+    private static Source openingOnce(Path pipe) {
+        var wasOpened = new AtomicBoolean();
+        return () -> {
+            if (wasOpened.getAndSet(true)) {
+                throw new IOException(pipe + " has been read already, and cannot be sent again");
+            }
+            return Files.newInputStream(pipe);
+        };
     }
 
     public static Upload of(byte[] bytes, String type) {

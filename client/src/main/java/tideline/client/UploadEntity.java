@@ -14,6 +14,7 @@ import org.apache.hc.core5.http.io.entity.AbstractHttpEntity;
 final class UploadEntity extends AbstractHttpEntity {
     private final Upload upload;
     private final Cancellable request;
+    private final SameBytesCheck sameBytes = new SameBytesCheck();
 
     UploadEntity(Upload upload, Cancellable request) {
         super(upload.type(), null);
@@ -27,6 +28,7 @@ final class UploadEntity extends AbstractHttpEntity {
         boolean isSending = false;
         boolean isWhole = false;
         try (InputStream in = getContent()) {
+            sameBytes.begin();
             byte[] piece = new byte[64 << 10];
             long left = upload.sizeBytes() < 0 ? Long.MAX_VALUE : upload.sizeBytes();
             for (int size = in.read(piece); size >= 0; size = in.read(piece)) {
@@ -35,6 +37,7 @@ final class UploadEntity extends AbstractHttpEntity {
                 if (left < 0 || (left == 0 && in.read() >= 0)) {
                     throw new IOException("it has grown while it was being sent");
                 }
+                sameBytes.add(piece, size);
                 isSending = true;
                 out.write(piece, 0, size);
                 isSending = false;
@@ -42,6 +45,7 @@ final class UploadEntity extends AbstractHttpEntity {
             if (upload.sizeBytes() >= 0 && left > 0) {
                 throw new IOException("it has shrunk while it was being sent");
             }
+            sameBytes.end();
             isWhole = true;
         } catch (IOException e) {
             if (isSending) {

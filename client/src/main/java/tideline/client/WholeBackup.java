@@ -1,23 +1,25 @@
 package tideline.client;
 
+import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 
 /**
  * A backup that cannot end before its last part, since a proxy may give a proper end to half an answer. After the first line,
- * each part is {@code length:4 checksum:4 bytes}. An empty part ends the snapshot, and another ends the parcels.
+ * each part is {@code length:4 checksum:4 bytes}. The first is the header, which says how many {@linkplain BackupSections sections} follow. An empty part ends each.
  */
 final class WholeBackup extends InputStream {
     private static final int FIRST_LINE_BYTES = 16;
     private static final int PREFIX_BYTES = 8;
-    private static final int VERSION_WITHOUT_PARCELS = 2;
 
     private final Download in;
     private final Http http;
     private final ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
     private long position;
     private long nextPrefixPosition = FIRST_LINE_BYTES;
-    private int emptyPartsToCome = 2;
+    private final ByteArrayOutputStream header = new ByteArrayOutputStream();
+    private long headerEnd;
+    private int emptyParts;
 
     WholeBackup(Download in, Http http) {
         this.in = in;
@@ -35,7 +37,7 @@ final class WholeBackup extends InputStream {
         int count = in.read(bytes, offset, length);
         if (count >= 0) {
             follow(ByteBuffer.wrap(bytes).slice(offset, count));
-        } else if (emptyPartsToCome > 0) {
+        } else if (emptyParts == 0 || emptyParts < BackupSections.countIn(header.toByteArray())) {
             throw http.noAnswer("the backup was cut short");
         }
         return count;
@@ -49,19 +51,26 @@ final class WholeBackup extends InputStream {
     private void follow(ByteBuffer piece) {
         long start = position;
         position += piece.limit();
-        long versionIndex = FIRST_LINE_BYTES + PREFIX_BYTES - start;
-        if (versionIndex >= 0
-                && versionIndex < piece.limit()
-                && piece.get((int) versionIndex) == VERSION_WITHOUT_PARCELS) {
-            emptyPartsToCome--;
-        }
+        noteHeader(piece, start);
         while (nextPrefixPosition < position) {
             prefix.put(piece.get((int) (nextPrefixPosition++ - start)));
             if (!prefix.hasRemaining()) {
                 long partBytes = Integer.toUnsignedLong(prefix.clear().getInt(0));
                 nextPrefixPosition += partBytes;
-                emptyPartsToCome -= partBytes == 0 ? 1 : 0;
+                emptyParts += partBytes == 0 ? 1 : 0;
+                if (headerEnd == 0) {
+                    headerEnd = nextPrefixPosition;
+                    noteHeader(piece, start);
+                }
             }
+        }
+    }
+
+    private void noteHeader(ByteBuffer piece, long start) {
+        long from = Math.max(start, FIRST_LINE_BYTES + PREFIX_BYTES);
+        long until = Math.min(position, headerEnd);
+        if (from < until) {
+            header.write(piece.array(), piece.arrayOffset() + (int) (from - start), (int) (until - from));
         }
     }
 }

@@ -76,8 +76,17 @@ class CutAnswersTest {
 
     @Test
     void noPartOfABackupThatAProxyHasEndedProperlyPassesForTheWhole() throws Exception {
+        String scoped = "\5\1t\7\2md\1clock id\11\13\2\14\1";
+        requireOnlyTheWholeBackupToPass("\3h", 2);
+        requireOnlyTheWholeBackupToPass("\4h", 3);
+        requireOnlyTheWholeBackupToPass(scoped, 2);
+        requireOnlyTheWholeBackupToPass(scoped + "\14\1", 3);
+    }
+
+    private static void requireOnlyTheWholeBackupToPass(String header, int sections) throws Exception {
         String empty = "\0\0\0\0sum.";
-        String backup = "tideline backup\n\0\0\0\2sum.\3h\0\0\0\10sum." + empty.repeat(3);
+        String backup = "tideline backup\n\0\0\0" + (char) header.length() + "sum." + header + "\0\0\0\10sum."
+                + empty.repeat(1 + sections);
         Function<Tideline, Long> download = client -> {
             try (var bytes = client.backup()) {
                 return bytes.transferTo(OutputStream.nullOutputStream());

@@ -60,6 +60,11 @@ final class ScriptedReplica implements AutoCloseable {
         answers.add(new Answer(503, "{}", End.WHOLE, false, headers));
     }
 
+    void refuses(int status, long keysKeptMillis) {
+        answers.add(new Answer(
+                status, "{}", End.WHOLE, false, Map.of("Tideline-Keys-Kept-Millis", Long.toString(keysKeptMillis))));
+    }
+
     void aProxyAnswers(int status) {
         answers.add(new Answer(status, "<html/>", End.WHOLE, true));
     }

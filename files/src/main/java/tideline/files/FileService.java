@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tideline.files.catalog.FileCache;
 import tideline.files.catalog.FileCatalog;
 import tideline.files.catalog.FileTally;
+import tideline.files.catalog.LocalCopy;
 import tideline.files.content.CopyKind;
 import tideline.files.content.FileFolder;
 import tideline.files.content.FileId;
@@ -22,6 +23,7 @@ import tideline.files.host.FileEnvironment;
 import tideline.files.keep.FileDelivery;
 import tideline.files.keep.FileReplication;
 import tideline.files.keep.FileScrub;
+import tideline.files.keep.SeedMark;
 import tideline.files.link.FileQuestion;
 import tideline.files.link.FileReply;
 import tideline.files.link.FileRouter;
@@ -65,7 +67,7 @@ public final class FileService implements Extension {
         fetcher = new FileFetcher(env, catalog, cache, router);
         prefetcher = new Prefetcher(env, catalog, cache, fetcher);
         reclaimer = new FileReclaimer(env, folder.top(), catalog, router, this::onReferencedAgain);
-        delivery = new FileDelivery(env, catalog, cache, router);
+        delivery = new FileDelivery(env, catalog, cache, router, SeedMark.holdsAtStart(env, folder.top()));
         replication = new FileReplication(env, catalog, router, reclaimer::isUnreferenced);
         scrub = new FileScrub(env, catalog, fetcher);
         answers = new FileAnswers(env, catalog, router, fetcher, reclaimer, () -> isStopping);
@@ -83,6 +85,11 @@ public final class FileService implements Extension {
         return fetcher;
     }
 
+    /** Whether a copy of this kind is of a file that the depots have taken over. For any thread. */
+    public boolean isDelivered(CopyKind kind) {
+        return kind == CACHED || (kind == KEPT && env.isDepot());
+    }
+
     /** Says whether another depot has a file that was uploaded here. */
     public void checkOnPeer(FileId id, Consumer<Boolean> then) {
         catalog.load(id, () -> then.accept(delivery.isOnPeer(id)));
@@ -91,6 +98,17 @@ public final class FileService implements Extension {
     /** As {@link #checkOnPeer}, for a file that was uploaded anywhere. It asks the depots that should keep it. */
     public void checkOnKeeper(FileId id, Consumer<Boolean> then) {
         KeeperSearch.run(env, router, id, then);
+    }
+
+    /** Says whether this replica's copy is damaged, and if so begins its repair ahead of the scrub's next try. */
+    public void repairIfDamaged(FileId id, Consumer<Boolean> then) {
+        catalog.load(id, () -> {
+            boolean isDamaged = catalog.get(id) instanceof LocalCopy copy && copy.kind() == DAMAGED;
+            if (isDamaged && !fetcher.isFetchingWhole(id)) {
+                fetcher.fetchWhole(id, null, _ -> {});
+            }
+            then.accept(isDamaged);
+        });
     }
 
     /** Whoever stops a depot may be about to wipe it, so from now on it promises to keep nothing. */

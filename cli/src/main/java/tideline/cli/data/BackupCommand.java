@@ -10,6 +10,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tideline.client.Tideline;
+import tideline.files.content.FileId;
 import tideline.server.backup.BackupReader;
 
 @Command(name = "backup", description = "Saves a running replica as of one instant. Needs an admin token, if any.")
@@ -58,7 +59,7 @@ public final class BackupCommand extends DataCommand {
     }
 
     /** Returns the replica's name. */
-    private static String download(Tideline replica, OutputStream copy, AtomicLong copiedBytes) throws IOException {
+    private String download(Tideline replica, OutputStream copy, AtomicLong copiedBytes) throws IOException {
         try (InputStream body = replica.backup();
                 var progress = ProgressMeter.ofBytes("saving", ProgressMeter.UNKNOWN)) {
             var backup = new BackupReader(body, bytes -> {
@@ -66,9 +67,15 @@ public final class BackupCommand extends DataCommand {
                 copiedBytes.addAndGet(bytes.length);
                 progress.advance(bytes.length);
             });
-            backup.readToEnd()
-                    .forEach(damaged -> System.err.println("warning: the replica's copy of the file " + damaged
-                            + " is damaged, so the backup has only part of it"));
+            for (FileId damaged : backup.readToEnd()) {
+                String hole =
+                        "the replica's copy of the file " + damaged + " is damaged, so the backup has only part of it";
+                if (!partial.isAllowed()) {
+                    // A replica of 0.5.0 sends such a backup unasked.
+                    throw new IOException(hole + ". To save it all the same, add --allow-partial");
+                }
+                System.err.println("warning: " + hole);
+            }
             return backup.header().replica();
         }
     }

@@ -15,6 +15,10 @@ final class PartialOption {
             description = "Go by what a restoring replica holds, though it may lack any record.")
     private boolean allowed;
 
+    boolean isAllowed() {
+        return allowed;
+    }
+
     Tideline applyTo(Tideline replica) {
         return allowed ? replica.allowingPartial() : replica;
     }

@@ -45,7 +45,9 @@ public final class RestoreCommand implements Callable<Integer> {
                 var progress = input.meter("restoring")) {
             var backup = new BackupReader(in, bytes -> progress.advance(bytes.length));
             String replica = name == null ? backup.header().replica() : PlainNames.require("replica", name);
-            Restore.run(backup, data, replica);
+            Restore.run(backup, data, replica)
+                    .forEach(damaged -> System.err.println("warning: the backup has only part of the file " + damaged
+                            + ". It stays damaged unless a peer has the rest"));
             result = new Result(
                     replica,
                     data.toString(),

@@ -67,6 +67,7 @@ public final class FileDelivery {
     private final FileCatalog catalog;
     private final FileCache cache;
     private final FileRouter router;
+    private final boolean isSeededTrain;
     private final long startedMillis;
     private final CopyScan backlog;
 
@@ -81,7 +82,10 @@ public final class FileDelivery {
     private @Nullable FileAddress ownAddress;
     private long depotsRevision = -1;
 
-    public FileDelivery(FileEnvironment env, FileCatalog catalog, FileCache cache, FileRouter router) {
+    /** @param isSeededTrain see {@link SeedMark} */
+    public FileDelivery(
+            FileEnvironment env, FileCatalog catalog, FileCache cache, FileRouter router, boolean isSeededTrain) {
+        this.isSeededTrain = isSeededTrain;
         this.env = env;
         this.catalog = catalog;
         this.cache = cache;
@@ -163,7 +167,12 @@ public final class FileDelivery {
     }
 
     private void takeUp(LocalCopy copy, Runnable done) {
-        add(copy, startedMillis);
+        if (isSeededTrain && copy.kind() == KEPT) {
+            catalog.relabel(copy, CACHED);
+            cache.trim();
+        } else {
+            add(copy, startedMillis);
+        }
         if (files.size() < MOST_IN_MEMORY) {
             done.run();
         } else {

@@ -5,56 +5,45 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.ByteReader;
-import tideline.base.bytes.ByteWriter;
+import tideline.base.bytes.FieldReader;
 import tideline.base.disk.Disk;
 import tideline.files.content.CopyKind;
 import tideline.files.content.CopyName;
 import tideline.files.content.FileChunks;
 import tideline.files.content.FileFolder;
 import tideline.files.content.FileId;
-import tideline.files.link.FileReply;
-import tideline.server.api.call.BlockingFiles;
+import tideline.files.keep.SeedMark;
 
 /**
- * The files in a backup. Each is a part with its id, and then a part for each chunk, whose first byte says whether the chunk
- * follows. An empty part follows the last file.
+ * The files in a backup. Each is a part with its id and numbered fields, and then a part for each chunk, whose first byte says
+ * whether the chunk follows. An empty part follows the last file. A {@link FileSaver} writes them.
  */
 final class BackedUpFiles {
-    private static final int CHUNK = 0;
+    /** The field that says that the depots had taken the file over. */
+    static final int IS_DELIVERED = 1;
 
-    /** One bad chunk that no peer can replace must not stop every backup. */
-    private static final int UNREADABLE = 1;
+    static final byte CHUNK = 0;
+
+    /** Only in a backup that was allowed to be partial, or that release 0.5.0 made. */
+    static final byte UNREADABLE = 1;
 
     /** The replica gave the file up while it was being saved. No more of its chunks follow. */
-    private static final int GIVEN_UP = 2;
+    static final byte GIVEN_UP = 2;
 
     private BackedUpFiles() {}
 
-    static void write(BlockingFiles files, BackupWriter backup) throws IOException {
-        for (int group : files.groups()) {
-            for (FileId id : files.storedIn(group)) {
-                write(id, files, backup);
-            }
-        }
-        backup.part(new byte[0]);
-    }
-
-    private static void write(FileId id, BlockingFiles files, BackupWriter backup) throws IOException {
-        var head = new ByteWriter();
-        id.writeTo(head);
-        backup.part(head.toBytes());
-        for (int chunk = 0, kind = CHUNK; chunk <= id.lastChunk() && kind != GIVEN_UP; chunk++) {
-            FileReply reply = files.readStored(id, chunk);
-            kind = reply.outcome() == FileReply.Outcome.HELD ? CHUNK : files.isStored(id) ? UNREADABLE : GIVEN_UP;
-            backup.part(new ByteWriter().oneByte(kind).raw(reply.bytes()).toBytes());
-        }
-    }
-
-    /** Returns the files that lack some chunk. */
-    static List<FileId> read(BackupReader backup, @Nullable FileFolder files, Runnable onFile) throws IOException {
+    /**
+     * Returns the files that lack some chunk.
+     *
+     * @param isSeed whether they are for another replica than the one that was saved
+     */
+    static List<FileId> read(BackupReader backup, @Nullable FileFolder files, boolean isSeed, Runnable onFile)
+            throws IOException {
         List<FileId> damaged = new ArrayList<>();
         while (backup.nextChunk() instanceof byte[] head) {
-            FileId id = FileId.readFrom(new ByteReader(head));
+            var in = new ByteReader(head);
+            FileId id = FileId.readFrom(in);
+            boolean isDelivered = new FieldReader(in).flag(IS_DELIVERED);
             onFile.run();
             String partial = new CopyName(id, CopyKind.PARTIAL).toString();
             Disk folder = files == null ? null : files.subfolder(id.group());
@@ -64,6 +53,8 @@ final class BackedUpFiles {
             }
             if (kind == CopyKind.DAMAGED) {
                 damaged.add(id);
+            } else if (kind == CopyKind.UNSENT && isSeed && isDelivered) {
+                kind = CopyKind.KEPT;
             }
             if (folder != null) {
                 folder.rename(partial, new CopyName(id, kind).toString());
@@ -71,11 +62,14 @@ final class BackedUpFiles {
         }
         if (files != null) {
             files.groups().forEach(group -> files.subfolder(group).syncFolder());
+            if (isSeed) {
+                SeedMark.leaveIn(files.top());
+            }
         }
         return damaged;
     }
 
-    /** A whole file is restored as unsent, since the fleet may have lost its other copies. */
+    /** A whole file is unsent, since the fleet may have lost its other copies. */
     private static CopyKind readChunks(FileId id, BackupReader backup, Disk.@Nullable File copy) throws IOException {
         CopyKind kind = CopyKind.UNSENT;
         byte[] hashList = new byte[id.lengthOf(FileId.HASH_LIST)];
@@ -87,10 +81,11 @@ final class BackedUpFiles {
             byte[] bytes = part.raw(part.remaining());
             if (!FileChunks.isSound(id, chunk, bytes, hashList)) {
                 kind = CopyKind.DAMAGED;
-                continue;
+            } else if (chunk == FileId.HASH_LIST) {
+                hashList = bytes;
             }
-            hashList = chunk == FileId.HASH_LIST ? bytes : hashList;
-            if (copy != null) {
+            // Without their list, chunks cannot be judged here, but they may give the list back.
+            if (copy != null && bytes.length == id.lengthOf(chunk)) {
                 copy.write(id.offsetOf(chunk), bytes);
             }
         }

@@ -61,9 +61,10 @@ public final class BackupReader {
      * Once the chunks have been read. Returns the files that lack some of their bytes.
      *
      * @param folder where to restore the files, or null only to check them
+     * @param isSeed whether they are for another replica than the one that was saved
      */
-    public List<FileId> readFiles(@Nullable FileFolder folder) throws IOException {
-        return header.hasFiles() ? BackedUpFiles.read(this, folder, () -> filesRead++) : List.of();
+    public List<FileId> readFiles(@Nullable FileFolder folder, boolean isSeed) throws IOException {
+        return header.hasFiles() ? BackedUpFiles.read(this, folder, isSeed, () -> filesRead++) : List.of();
     }
 
     public long filesRead() {
@@ -84,7 +85,7 @@ public final class BackupReader {
     /** Checks the rest, from the first chunk on. Returns what {@link #readFiles} does. */
     public List<FileId> readToEnd() throws IOException {
         while (nextChunk() != null) {}
-        List<FileId> damaged = readFiles(null);
+        List<FileId> damaged = readFiles(null, false);
         while (nextParcel() != null) {}
         return damaged;
     }

@@ -11,7 +11,6 @@ import tideline.base.bytes.ByteWriter;
 import tideline.clock.ClockMap;
 import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
-import tideline.server.api.call.BlockingFiles;
 import tideline.store.api.SnapshotChunk;
 
 /**
@@ -39,7 +38,7 @@ public final class BackupWriter {
     public static void write(
             BackupHeader header,
             BackupSource source,
-            @Nullable BlockingFiles files,
+            @Nullable FileSaver files,
             UnaryOperator<Parcel> sign,
             OutputStream out)
             throws IOException {
@@ -51,7 +50,7 @@ public final class BackupWriter {
         }
         writer.part(new byte[0]);
         if (files != null) {
-            BackedUpFiles.write(files, writer);
+            files.writeTo(writer);
         }
         writer.parcels(source.outbox(), source.outboxEnd(), header.map(), sign);
         writer.part(new byte[0]);

@@ -8,6 +8,7 @@ import tideline.base.bytes.MalformedException;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.clock.Lineage;
+import tideline.files.content.FileId;
 import tideline.log.Log;
 import tideline.log.LogLimits;
 import tideline.log.outbox.Outbox;
@@ -36,20 +37,25 @@ public final class Restore {
 
     private Restore() {}
 
-    /** @param name the backup's own, or another to seed a new replica */
-    public static void run(BackupReader backup, Path path, String name) throws IOException, StartupException {
+    /**
+     * Returns the files of which the backup has only a part.
+     *
+     * @param name the backup's own, or another to seed a new replica
+     */
+    public static List<FileId> run(BackupReader backup, Path path, String name) throws IOException, StartupException {
         DataFolder.requireNoUnfinishedRestore(path);
         if (!FileTrees.children(path).stream().allMatch(child -> child.endsWith("lost+found"))) {
             throw new IOException(path + " is not empty. Move it away first: it may hold writes that no peer has.");
         }
         try (DataFolder folder = DataFolder.open(path, name)) {
+            List<FileId> damaged;
             try {
                 folder.beginRestore(backup.header().revocations());
                 if (name.equals(backup.header().replica())) {
                     IdempotencyRecordFile.restore(
                             new FileDisk(folder.log()), backup.header().idempotencyRecords());
                 }
-                install(backup, folder, name);
+                damaged = install(backup, folder, name);
             } catch (IOException | RuntimeException failure) {
                 folder.erase();
                 throw failure;
@@ -59,12 +65,13 @@ public final class Restore {
                 FileTrees.giveToOwnerOf(path.toRealPath());
             }
             folder.finishRestore();
+            return damaged;
         } catch (MalformedException damage) {
             throw new IOException("the backup is damaged: " + damage.getMessage(), damage);
         }
     }
 
-    private static void install(BackupReader backup, DataFolder folder, String name) throws IOException {
+    private static List<FileId> install(BackupReader backup, DataFolder folder, String name) throws IOException {
         var disk = new FileDisk(folder.log());
         var lineage = new Lineage();
         if (MetadataFormats.parse(backup.header().metadata()) instanceof ReplicaMetadata metadata) {
@@ -77,13 +84,15 @@ public final class Restore {
             while (backup.nextChunk() instanceof byte[] chunk) {
                 installer.add(chunk);
             }
-            backup.readFiles(folder.openFiles());
+            List<FileId> damaged = backup.readFiles(
+                    folder.openFiles(), !name.equals(backup.header().replica()));
             log.saveLineage();
             installer.install(backup.header().map());
             log.raise(backup.header().map());
             restoreParcels(backup, folder, name, lineage, log.limits());
             SignedMapFile.restore(new FileDisk(folder.outbox()), backup.header().signedMaps());
             RestoredLevel.leaveIn(disk, backup.header().featureLevel());
+            return damaged;
         }
     }
 

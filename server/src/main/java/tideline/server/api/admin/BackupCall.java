@@ -8,12 +8,15 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.files.content.FileId;
 import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.BlockingReplica;
 import tideline.server.api.call.Call;
 import tideline.server.backup.BackupHeader;
 import tideline.server.backup.BackupSource;
 import tideline.server.backup.BackupWriter;
+import tideline.server.backup.FileSaver;
+import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.sync.host.FeatureLevel;
 import tideline.sync.host.Storage;
@@ -37,6 +40,10 @@ public final class BackupCall {
 
     public Response take(Call call) throws IOException {
         call.request().acquire(running);
+        if (!call.allowsPartial()) {
+            requireWholeFiles(call);
+        }
+        var saver = new FileSaver(files, call.timeout(), call.allowsPartial(), call.request()::clientHasGone);
         String name = replica.status().name();
         Storage storage = replica.storage();
         byte[] metadata = requireNonNullElse(storage.disk().readAll(ReplicaMetadata.FILE), new byte[0]);
@@ -63,10 +70,24 @@ public final class BackupCall {
                                 storage.store().scope(),
                                 hasFiles),
                         source,
-                        hasFiles ? files : null,
+                        hasFiles ? saver : null,
                         proofs::toBackUp,
                         out);
             }
         });
+    }
+
+    /** Damage that is found later can only break the answer off, so the next try is the one that says why. */
+    private void requireWholeFiles(Call call) throws IOException {
+        String advice = " To save all the rest, use allow_partial=true, or --allow-partial.";
+        if (files.groups() == null) {
+            throw Problem.unavailable(
+                    "No backup was made, because the disk refuses to list the folder of files." + advice);
+        }
+        long deadlineNanos = System.nanoTime() + call.timeout().toNanos();
+        if (files.repairAll(deadlineNanos, call.request()::clientHasGone) instanceof FileId damaged) {
+            throw Problem.unavailable("No backup was made, because this replica's copy of the file " + damaged
+                    + " is damaged, and no peer has repaired it." + advice);
+        }
     }
 }

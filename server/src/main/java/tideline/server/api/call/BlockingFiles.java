@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -159,23 +160,52 @@ public final class BlockingFiles {
         return tally.isComplete() && tally.count() == 0;
     }
 
-    public List<Integer> groups() {
-        return files.catalog().tally().groupsWith(CopyKind.values());
+    /** Null while the disk refuses to list the folder. */
+    public @Nullable List<Integer> groups() {
+        FileTally tally = files.catalog().tally();
+        return tally.knowsGroups() ? tally.groupsWith(CopyKind.values()) : null;
     }
 
-    /** Leaves out those that have only partly arrived. */
-    public List<FileId> storedIn(int group) throws IOException {
+    /** Leaves out those that have only partly arrived. Null if the disk refuses to list them. */
+    public @Nullable List<CopyName> storedIn(int group) throws IOException {
         Optional<List<CopyName>> copies = replica.call(then -> files.catalog().list(group, then));
-        return copies.orElseThrow(() -> new IOException("a folder of files cannot be listed")).stream()
-                .filter(copy -> copy.kind() != CopyKind.PARTIAL)
-                .map(CopyName::id)
-                .toList();
+        return copies.map(all -> all.stream()
+                        .filter(copy -> copy.kind() != CopyKind.PARTIAL)
+                        .toList())
+                .orElse(null);
+    }
+
+    public boolean isDelivered(CopyName copy) {
+        return files.isDelivered(copy.kind());
+    }
+
+    /** Has the damaged copies repaired, and returns one that is still damaged at the deadline, if there is any. */
+    public @Nullable FileId repairAll(long deadlineNanos, BooleanSupplier givesUp) throws IOException {
+        FileTally tally = files.catalog().tally();
+        for (int group : tally.count(CopyKind.DAMAGED) == 0 ? List.<Integer>of() : tally.groupsWith(CopyKind.DAMAGED)) {
+            for (CopyName copy : Objects.requireNonNullElse(storedIn(group), List.<CopyName>of())) {
+                if (copy.kind() == CopyKind.DAMAGED && !repair(copy.id(), deadlineNanos, givesUp)) {
+                    return copy.id();
+                }
+            }
+        }
+        return null;
     }
 
     public boolean isStored(FileId id) throws IOException {
         FileCatalog catalog = files.catalog();
         return replica.call(then -> catalog.load(
                 id, () -> then.accept(catalog.get(id) instanceof LocalCopy copy && copy.kind() != CopyKind.PARTIAL)));
+    }
+
+    private boolean repair(FileId id, long deadlineNanos, BooleanSupplier givesUp) throws IOException {
+        long startNanos = System.nanoTime();
+        while (replica.<Boolean>call(then -> files.repairIfDamaged(id, then))) {
+            if (!pause(startNanos, deadlineNanos, givesUp)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** For a tenth of the time so far. Returns false if the wait is over. */

@@ -64,6 +64,11 @@ public final class FileWrites {
         Precondition precondition = call.precondition();
         Duration peerTimeout = RecordWrites.peerTimeout(call);
         String type = MediaTypes.ofUpload(request.header("Content-Type"));
+        if (request.header("Content-Length") == null && request.header("Transfer-Encoding") == null) {
+            // HTTP takes that for an empty body, which would replace the file.
+            throw Problem.badRequest(
+                    "Nothing was saved, because the upload has neither a Content-Length nor a chunked body.");
+        }
         // A new disk has yet to hear of the level. In a mixed fleet its file merely stays unsent for longer.
         if (replica.state() != ReplicaState.RESTORING) {
             level.require();

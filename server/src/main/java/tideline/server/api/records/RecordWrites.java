@@ -138,6 +138,7 @@ public final class RecordWrites {
     /** Spares a client the sending of a large body that is outside the scope, or whose condition has already failed. */
     public void refuseEarly(Edit edit, Call call) throws IOException {
         repeats.checkMarkEarly(call.request());
+        repeats.checkWindowEarly(call);
         if (!repeats.mayBeCopy(call.request())) {
             requireUploadInScope(edit, call);
         }

@@ -144,6 +144,17 @@ public final class RepeatedWrites {
         }
     }
 
+    /** Likewise: refuses a key that {@link #saveOnce} would refuse whatever the body, which may be readable only once. */
+    void checkWindowEarly(Call call) {
+        Optional<RetryWindow.Open> window = replica.retryWindow();
+        if (window.isPresent()
+                && uses.find(call.request()) instanceof Use use
+                && call.request().header(KeyMark.HEADER) == null
+                && !hasBeenSeen(use)) {
+            requireNewKey(call, window.get());
+        }
+    }
+
     /** Once no request is being served. */
     public KeyAges ages() {
         return idempotencyRecords.ages(replica.diskId(), reachMillis());

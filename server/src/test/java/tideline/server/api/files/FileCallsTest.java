@@ -10,6 +10,7 @@ import static tideline.server.TestServer.eventually;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -234,6 +235,53 @@ class FileCallsTest {
     }
 
     @Test
+    void aBackupBreaksOffAtAChunkThatNobodyCanSupply() throws Exception {
+        upload(depot, PHOTO, BYTES).expect(200);
+        flipInKeptCopy(700_000);
+        try {
+            // The scrub may have come first.
+            assertEquals(503, download(depot, "/v1/backup?timeout=200ms").statusCode());
+        } catch (IOException _) {
+            depot.get("/v1/backup?timeout=200ms").expect(503);
+        }
+    }
+
+    @Test
+    void aBackupRepairsWhatItCanAndIsThenWhole() throws Exception {
+        upload(depot, PHOTO, BYTES).expect(200);
+        flipInKeptCopy(BYTES.length + 40);
+        assertEquals(List.of(), backup("?timeout=30s").readToEnd());
+    }
+
+    @Test
+    void aTrainThatIsSeededFromADepotsBackupCachesItsFilesAndANewDepotKeepsThem() throws Exception {
+        upload(depot, PHOTO, BYTES).expect(200);
+        eventually("it is kept", () -> stored("depot-1").toString().contains(".kept"));
+        Restore.run(backup(), dir.resolve("train-2"), "train-2");
+        Restore.run(backup(), dir.resolve("depot-2"), "depot-2");
+        try (TestServer train = TestServer.train(dir, "train-2", "127.0.0.1:1");
+                TestServer other = TestServer.depot(dir, "depot-2")) {
+            eventually("it is cached", () -> stored("train-2").toString().contains(".cached"));
+            assertEquals(0, train.get("/v1/status").json().get("unsent_files").asInt());
+            assertArrayEquals(
+                    BYTES, download(train, PHOTO + "?allow_partial=true").body());
+            assertEquals(1, other.get("/v1/status").json().get("kept_files").asInt());
+            eventually("the depot's mark is gone", () -> stored("depot-2").size() == 1);
+        }
+    }
+
+    @Test
+    void anUploadThatStatesNoLengthIsRefusedAndNotTakenForAnEmptyFile() throws Exception {
+        try (var client =
+                new Socket(depot.httpAddress().host(), depot.httpAddress().port())) {
+            client.getOutputStream()
+                    .write(("PUT " + PHOTO + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(US_ASCII));
+            assertEquals("HTTP/1.1 400", new String(client.getInputStream().readNBytes(12), US_ASCII));
+        }
+        depot.get(RECORD).expect(404);
+    }
+
+    @Test
     void aFolderThatCannotBeListedStopsNeitherRecordsNorOtherFiles() throws Exception {
         upload(depot, PHOTO, BYTES).expect(200);
         depot.close();
@@ -255,6 +303,7 @@ class FileCallsTest {
         start();
         depot.put(RECORD, "{}").expect(200);
         assertTrue(upload(depot, PHOTO, BYTES).status() >= 500);
+        depot.get("/v1/backup").expect(503);
 
         Files.delete(files);
         upload(depot, PHOTO, BYTES).expect(200);
@@ -264,11 +313,7 @@ class FileCallsTest {
     @Test
     void aRottenChunkIsNeverSentAndIsReportedByTheStatusABackupAndVerify() throws Exception {
         upload(depot, PHOTO, BYTES).expect(200);
-        eventually("it is kept", () -> stored("depot-1").toString().contains(".kept"));
-        Path copy = stored("depot-1").getFirst();
-        byte[] rotten = Files.readAllBytes(copy);
-        rotten[700_000] ^= 1;
-        Files.write(copy, rotten);
+        flipInKeptCopy(700_000);
 
         InputStream begun = TestServer.HTTP
                 .send(request(depot, PHOTO).build(), HttpResponse.BodyHandlers.ofInputStream())
@@ -280,7 +325,8 @@ class FileCallsTest {
                         .statusCode());
         assertRange("bytes=1000000-", 1_000_000, 1_500_000);
         assertEquals(1, depot.get("/v1/status").json().get("damaged_files").asInt());
-        BackupReader backup = backup();
+        assertTrue(depot.get("/v1/backup?timeout=200ms").expect(503).text().contains("is damaged"));
+        BackupReader backup = backup("?allow_partial=true&timeout=200ms");
         assertEquals(1, backup.readToEnd().size());
         assertEquals(1, backup.filesRead());
         depot.close();
@@ -293,6 +339,16 @@ class FileCallsTest {
         start();
         upload(depot, RECORD + "/files/again", BYTES).expect(200);
         assertArrayEquals(BYTES, download(depot, PHOTO).body());
+    }
+
+    private void flipInKeptCopy(int offset) throws Exception {
+        eventually("it is kept", () -> stored("depot-1").toString().contains(".kept"));
+        try (var copy = new RandomAccessFile(stored("depot-1").getFirst().toFile(), "rw")) {
+            copy.seek(offset);
+            int sound = copy.read();
+            copy.seek(offset);
+            copy.write(sound ^ 1);
+        }
     }
 
     private void assertRange(String range, int from, int until) throws Exception {
@@ -309,8 +365,12 @@ class FileCallsTest {
     }
 
     private BackupReader backup() throws Exception {
+        return backup("");
+    }
+
+    private BackupReader backup(String query) throws Exception {
         return new BackupReader(
-                new ByteArrayInputStream(download(depot, "/v1/backup").body()), _ -> {});
+                new ByteArrayInputStream(download(depot, "/v1/backup" + query).body()), _ -> {});
     }
 
     private List<Path> stored(String replica) {

@@ -1,10 +1,12 @@
 package tideline.server.api.records;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -93,6 +95,18 @@ class KeyedRetriesTest {
 
         try (var train = TestServer.train(other, "train-1", NO_DEPOT)) {
             assertFalse(namesADisk(put(train, "{}").expect(503)));
+        }
+    }
+
+    @Test
+    void anEmptyDiskRefusesAnUploadsUnknownKeyBeforeItAsksForTheBytes() throws Exception {
+        try (var train = TestServer.train(dir, "train-1", NO_DEPOT);
+                var client = new Socket(
+                        train.httpAddress().host(), train.httpAddress().port())) {
+            String head = "PUT " + PATH + "/files/photo HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: k\r\n"
+                    + "Content-Length: 9\r\nExpect: 100-continue\r\n\r\n";
+            client.getOutputStream().write(head.getBytes(US_ASCII));
+            assertEquals("HTTP/1.1 503", new String(client.getInputStream().readNBytes(12), US_ASCII));
         }
     }
 
