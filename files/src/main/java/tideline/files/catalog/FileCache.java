@@ -56,13 +56,18 @@ public final class FileCache {
         return sizeBytes;
     }
 
-    public long unusedBytes() {
+    private long unusedBytes() {
         return limitBytes - sizeBytes();
     }
 
     /** A depot caches nothing, since its peers are near. */
     public boolean accepts(long fileBytes) {
         return !env.isDepot() && fileBytes <= limitBytes;
+    }
+
+    /** Whether so many files, of so many bytes in all, could be cached together. */
+    public boolean couldHold(int files, long bytes) {
+        return files <= MOST_FILES && accepts(bytes);
     }
 
     public void noteUse(LocalCopy copy) {

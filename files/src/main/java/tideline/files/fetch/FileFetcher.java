@@ -47,6 +47,17 @@ public final class FileFetcher {
         });
     }
 
+    /** As {@link #read}, but only from a whole copy, so it never waits for a peer. */
+    public void readIfWhole(FileId id, int chunk, Consumer<FileReply> then) {
+        catalog.load(id, () -> {
+            if (catalog.get(id) instanceof LocalCopy copy && copy.kind().isWhole()) {
+                read(id, chunk, chunk, null, then);
+            } else {
+                then.accept(Outcome.ABSENT.reply());
+            }
+        });
+    }
+
     /** As {@link #read}, but it asks no peer. */
     public void readStored(FileId id, int chunk, Consumer<FileReply> then) {
         catalog.load(id, () -> {

@@ -3,8 +3,11 @@ package tideline.files.fetch;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -13,6 +16,7 @@ import tideline.clock.ClockMap;
 import tideline.files.catalog.FileCache;
 import tideline.files.catalog.FileCatalog;
 import tideline.files.catalog.LocalCopy;
+import tideline.files.content.CopyKind;
 import tideline.files.content.FileId;
 import tideline.files.host.FileEnvironment;
 import tideline.files.link.FileReply.Outcome;
@@ -24,8 +28,8 @@ import tideline.record.range.RangeSet;
 
 /**
  * Fills a train's cache with the files of some records, while it is current. It scans those records, and then follows the
- * log. A file that the log brings may evict older ones. One that a scan finds may not, or a range that is larger than the
- * cache would be fetched over and over. On the loop.
+ * log. A file that the log brings may evict any older one. One that a scan finds may evict only those of other records, or a
+ * range that is larger than the cache would be fetched over and over. On the loop.
  */
 public final class Prefetcher {
     private static final int AT_ONCE = 8;
@@ -37,7 +41,7 @@ public final class Prefetcher {
     private static final long FIRST_RETRY_MILLIS = 250;
     private static final long LONGEST_RETRY_MILLIS = 60_000;
 
-    private record Wanted(Key key, FileId id, boolean mayEvict) {}
+    private record Wanted(Key key, FileId id) {}
 
     private record Attempt(Wanted wanted, long dueMillis, long retryMillis) {}
 
@@ -77,11 +81,21 @@ public final class Prefetcher {
     private void search() {
         isSearching = true;
         if (searched != null && env.nowMillis() - scannedMillis < RESCAN_MILLIS) {
-            new LogSearch(env).readAfter(searched, found -> note(found, true), next -> endSearch(next.orElse(null)));
+            new LogSearch(env)
+                    .readAfter(
+                            searched,
+                            found -> wantedIn(found).ifPresent(this::want),
+                            next -> endSearch(next.orElse(null)));
         } else {
             ClockMap before = env.replica().readable();
             scannedMillis = env.nowMillis();
-            store.scan(records, found -> note(found, false), isRead -> endSearch(isRead ? before : null));
+            var scan = new Scan();
+            store.scan(records, found -> wantedIn(found).ifPresent(scan::note), isRead -> {
+                if (isRead) {
+                    scan.wantWhatFits();
+                }
+                endSearch(isRead ? before : null);
+            });
         }
     }
 
@@ -91,12 +105,15 @@ public final class Prefetcher {
         startDue();
     }
 
-    private void note(Mention found, boolean mayEvict) {
-        if (found.file() instanceof FileId id && records.contains(found.key()) && wanted.size() < MOST_WANTED) {
-            var file = new Wanted(found.key(), id, mayEvict);
-            if (isWorthFetching(file) && wanted.add(file)) {
-                attempts.add(new Attempt(file, env.nowMillis(), FIRST_RETRY_MILLIS));
-            }
+    private Optional<Wanted> wantedIn(Mention found) {
+        return found.file() instanceof FileId id && records.contains(found.key())
+                ? Optional.of(new Wanted(found.key(), id))
+                : Optional.empty();
+    }
+
+    private void want(Wanted file) {
+        if (wanted.size() < MOST_WANTED && isWorthFetching(file) && wanted.add(file)) {
+            attempts.add(new Attempt(file, env.nowMillis(), FIRST_RETRY_MILLIS));
         }
     }
 
@@ -145,9 +162,37 @@ public final class Prefetcher {
     }
 
     private boolean isWorthFetching(Wanted file) {
-        long bytes = file.id().sizeBytes();
         return catalog.peek(file.id()) instanceof LocalCopy copy
                 ? !copy.kind().isWhole()
-                : cache.accepts(bytes) && (file.mayEvict() || bytes <= cache.unusedBytes() - underWayBytes);
+                : cache.accepts(file.id().sizeBytes());
+    }
+
+    /** What one scan finds of the range's files. */
+    private final class Scan {
+        private final Set<FileId> cached = new HashSet<>();
+        private final Map<FileId, Wanted> missing = new LinkedHashMap<>();
+
+        void note(Wanted file) {
+            LocalCopy copy = catalog.peek(file.id());
+            if (copy != null && copy.kind() == CopyKind.CACHED) {
+                // The files of other records are then the first to be evicted.
+                cache.noteUse(copy);
+                cached.add(file.id());
+            } else if (missing.size() < MOST_WANTED && isWorthFetching(file)) {
+                missing.putIfAbsent(file.id(), file);
+            }
+        }
+
+        void wantWhatFits() {
+            long bytes = cached.stream().mapToLong(FileId::sizeBytes).sum();
+            int files = cached.size();
+            for (Wanted file : missing.values()) {
+                if (cache.couldHold(files + 1, bytes + file.id().sizeBytes())) {
+                    files++;
+                    bytes += file.id().sizeBytes();
+                    want(file);
+                }
+            }
+        }
     }
 }

@@ -141,7 +141,7 @@ public final class HttpApi implements Handler {
         var indexes = new IndexCalls(engine, writes);
         var changeFeeds = new ChangeFeeds(replica, name, replica::confirmed, feedEpochs, subscribers, spools);
         var statusCalls = new StatusCalls(replica, files, scope, metrics);
-        var fileReads = new FileReads(files, reads, replica.storage().lineage());
+        var fileReads = new FileReads(files, spools, reads, replica.storage().lineage());
         var fileWrites = new FileWrites(replica, files, writes);
         var fleetCalls = new FleetCalls(replica);
         var userReads = new UserReads(replica, reads, scheduler);

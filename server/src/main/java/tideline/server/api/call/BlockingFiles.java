@@ -150,6 +150,10 @@ public final class BlockingFiles {
         }
     }
 
+    public FileReply readIfWhole(FileId id, int chunk) throws IOException {
+        return replica.call(then -> files.fetcher().readIfWhole(id, chunk, then));
+    }
+
     /** Asks no peer. */
     public FileReply readStored(FileId id, int chunk) throws IOException {
         return replica.call(then -> files.fetcher().readStored(id, chunk, then));

@@ -1,8 +1,6 @@
 package tideline.server.api.files;
 
 import java.io.IOException;
-import java.io.OutputStream;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +8,6 @@ import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.files.content.FileId;
 import tideline.files.content.FileReference;
-import tideline.files.link.FileReply;
 import tideline.record.Field;
 import tideline.record.Key;
 import tideline.record.Merged;
@@ -25,17 +22,21 @@ import tideline.server.http.Problem;
 import tideline.server.http.ReadConditions;
 import tideline.server.http.Request;
 import tideline.server.http.Response;
+import tideline.server.http.SpoolSpace;
 import tideline.sync.model.ReplicaState;
 
 /** The call that sends a file's bytes, a checked chunk at a time, from this disk or through it from a peer. */
-public record FileReads(BlockingFiles files, RecordReads reads, Lineage lineage) {
-    /** How long an answer that has begun waits for its next chunk, unless the call's timeout is longer. */
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
+public final class FileReads {
+    private record Found(FileReference reference, @Nullable String writer) {}
 
-    private record Found(FileReference reference, @Nullable String writer) {
-        FileId id() {
-            return reference.id();
-        }
+    private final FileDownload.Tools tools;
+    private final RecordReads reads;
+    private final Lineage lineage;
+
+    public FileReads(BlockingFiles files, SpoolSpace spools, RecordReads reads, Lineage lineage) {
+        this.tools = new FileDownload.Tools(files, spools);
+        this.reads = reads;
+        this.lineage = lineage;
     }
 
     public Response get(Call call) throws IOException {
@@ -46,7 +47,7 @@ public record FileReads(BlockingFiles files, RecordReads reads, Lineage lineage)
         long deadlineNanos = System.nanoTime() + call.timeout().toNanos();
         ReplicaState state = reads.awaitCondition(call);
         Found file = reads.inRecord(key, state, call, (stored, record) -> find(stored, record, field, tag, state));
-        FileId id = file.id();
+        FileId id = file.reference().id();
 
         String entityTag = "\"" + id + "\"";
         if (ReadConditions.unmet(request, entityTag) instanceof Problem unmet) {
@@ -57,14 +58,14 @@ public record FileReads(BlockingFiles files, RecordReads reads, Lineage lineage)
         ByteRange part = isSameFile ? ByteRange.parse(request.header("Range"), id.sizeBytes()) : null;
         ByteRange range = Objects.requireNonNullElse(part, new ByteRange(0, id.sizeBytes()));
 
-        boolean hasBody = range.until() > 0 && !request.method().equals("HEAD");
-        // Even an answer with no body says whether the file can be had.
-        byte[] first = hasBody
-                ? read(file, id.chunkAt(range.from()), id.chunkAt(range.until() - 1), deadlineNanos, call)
-                : read(file, FileId.HASH_LIST, FileId.HASH_LIST, deadlineNanos, call);
-
+        var download = new FileDownload(tools, id, file.writer(), call);
+        if (range.until() == 0 || request.method().equals("HEAD")) {
+            download.requireInReach(deadlineNanos);
+        }
         Response response = MediaTypes.serve(
-                        part == null ? 200 : 206, file.reference().type(), out -> send(file, range, first, call, out))
+                        part == null ? 200 : 206,
+                        file.reference().type(),
+                        out -> download.send(range, deadlineNanos, out))
                 .header("Content-Length", Long.toString(range.until() - range.from()))
                 .header("ETag", entityTag)
                 .header("Accept-Ranges", "bytes")
@@ -94,45 +95,5 @@ public record FileReads(BlockingFiles files, RecordReads reads, Lineage lineage)
                 state,
                 "The field " + Problem.quote(name)
                         + " is no reference to a file. A reference has $file, bytes and root, as an upload gave them.");
-    }
-
-    private void send(Found file, ByteRange range, byte[] first, Call call, OutputStream out) throws IOException {
-        FileId id = file.id();
-        for (long at = range.from(); at < range.until(); ) {
-            int chunk = id.chunkAt(at);
-            byte[] bytes = at == range.from()
-                    ? first
-                    : read(file, chunk, id.chunkAt(range.until() - 1), laterDeadline(call), call);
-            long end = Math.min(range.until(), id.offsetOf(chunk) + bytes.length);
-            out.write(bytes, (int) (at - id.offsetOf(chunk)), (int) (end - at));
-            out.flush();
-            at = end;
-        }
-    }
-
-    private byte[] read(Found file, int chunk, int lastChunk, long deadlineNanos, Call call) throws IOException {
-        FileReply reply = files.read(
-                file.id(),
-                chunk,
-                lastChunk,
-                file.writer(),
-                deadlineNanos,
-                () -> call.request().clientHasGone() || call.authorisation().isWithdrawn());
-        call.authorisation().require();
-        return switch (reply.outcome()) {
-            case HELD -> reply.bytes();
-            case GONE ->
-                throw new Problem(
-                        410,
-                        "No member of the fleet has this file. Either nothing referred to it for longer than --file-grace, or"
-                                + " its last copy was lost with a disk. Upload it again.");
-            default ->
-                throw Problem.unavailable(
-                        "No replica that has this file is in reach, or its author has yet to send it. Try again, or give a longer timeout.");
-        };
-    }
-
-    private static long laterDeadline(Call call) {
-        return System.nanoTime() + Math.max(PATIENCE.toNanos(), call.timeout().toNanos());
     }
 }

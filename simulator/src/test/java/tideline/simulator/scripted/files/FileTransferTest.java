@@ -144,6 +144,27 @@ class FileTransferTest extends FileScript {
     }
 
     @RepeatedTest(SEEDS)
+    void aFullCacheMakesRoomForTheRangesFilesButNeverSwapsOneOfThoseForAnother() {
+        Machine depot = addDepots(2).getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        train.keepFilesAs(new FileSettings(3, 30_000, RangeSet.parse(List.of("notes/b")), 10_000));
+        begin();
+        FileId first = uploadAndSend(depot, "b0", randomBytes(9_000));
+        uploadAndSend(train, "x1", randomBytes(9_000));
+        uploadAndSend(train, "x2", randomBytes(9_000));
+        train.kill();
+        List<FileId> added = IntStream.rangeClosed(1, 3)
+                .mapToObj(i -> uploadAndSend(depot, "b" + i, randomBytes(9_000)))
+                .toList();
+
+        for (int starts = 0; starts < 2; starts++) {
+            train.restartWith(train.settings());
+            fleet.runFor(ofSeconds(15));
+            assertEquals(Set.of(first, added.get(0), added.get(1)), Set.copyOf(filesAt(train)));
+        }
+    }
+
+    @RepeatedTest(SEEDS)
     void theCacheKeepsTheFilesReadLastAndPassesThroughOneThatIsTooLarge() {
         Machine depot = addDepots(2).getFirst();
         Machine train = fleet.addTrain("train-1", "depot-1");
