@@ -292,6 +292,24 @@ class SecurityTest {
         }
     }
 
+    @Test
+    void aClientThatEndsItsHalfOfTheTlsSessionStillGetsItsAnswer() throws Exception {
+        var security = new Security(issue(fleet, "depot-1"), true, null, false);
+        try (var depot = new TestServer(TestServer.config(dir, "depot-1", Role.DEPOT, security));
+                var client = trustingTheFleet()
+                        .getSocketFactory()
+                        .createSocket("127.0.0.1", depot.httpAddress().port())) {
+            // The wait lets the close_notify arrive first, and the body's record has the size of one.
+            String head = "PUT " + RECORD
+                    + "?wait_for=peer&timeout=300ms HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n";
+            client.getOutputStream().write(head.getBytes(ISO_8859_1));
+            client.getOutputStream().write("{}".getBytes(ISO_8859_1));
+            client.shutdownOutput();
+
+            assertEquals("HTTP/1.1 202", new String(client.getInputStream().readNBytes(12), ISO_8859_1));
+        }
+    }
+
     /** That is how nginx asks, and under TLS it takes even a reset for the proper end of an answer. */
     @Test
     void anExportThatCannotComeInChunksSaysItsLengthUnderTls() throws Exception {

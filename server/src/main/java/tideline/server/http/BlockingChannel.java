@@ -55,12 +55,18 @@ final class BlockingChannel extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final HeldPermits permits;
     private final RequestDecoder decoder;
+    private final CloseNotifyDelay closeNotify;
     private final BlockingQueue<Optional<Part>> parts = new LinkedBlockingQueue<>();
 
     /** At most two messages are unsent. Netty's own writability will not do, as it flickers while one is handed over. */
     private ChannelFuture sentBefore;
 
     private ChannelFuture sent;
+    /** Only the channel's thread uses it. */
+    private long partsDecoded;
+
+    private long partsTaken;
+    private volatile long partsAskedFor = 1;
     private volatile long deadlineNanos;
     private volatile long servingSinceNanos = NOT_SERVING;
     private volatile boolean isUnfinished;
@@ -75,6 +81,13 @@ final class BlockingChannel extends ChannelInboundHandlerAdapter {
         this.sentBefore = sent;
         channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, ByteSpool.PIECE_BYTES));
         channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
+        // A WebSocket has no decoder, and takes every frame as it comes.
+        closeNotify = new CloseNotifyDelay(
+                () -> partsAskedFor > partsDecoded || channel.pipeline().context(decoder) == null,
+                () -> decoder.isMidRequest() && !decoder.isPaused());
+        if (channel.pipeline().context(SslHandler.class) instanceof ChannelHandlerContext tls) {
+            channel.pipeline().addBefore(tls.name(), null, closeNotify);
+        }
         var alarm = channel.eventLoop()
                 .scheduleWithFixedDelay(this::wakeIfOverdue, ALARM_MILLIS, ALARM_MILLIS, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(_ -> alarm.cancel(false));
@@ -84,6 +97,8 @@ final class BlockingChannel extends ChannelInboundHandlerAdapter {
     @Nullable
     Part take(Duration timeout) throws InterruptedIOException {
         deadlineNanos = System.nanoTime() + timeout.toNanos();
+        partsAskedFor = partsTaken + 1;
+        closeNotify.noteInputWanted();
         try {
             Optional<Part> part = parts.take();
             while (part.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
@@ -94,6 +109,7 @@ final class BlockingChannel extends ChannelInboundHandlerAdapter {
             } else if (parts.isEmpty()) {
                 decoder.resumeIfPaused();
             }
+            partsTaken += part.isPresent() ? 1 : 0;
             if (part.orElse(null) instanceof Head) {
                 servingSinceNanos = System.nanoTime();
             }
@@ -229,6 +245,7 @@ final class BlockingChannel extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        partsDecoded++;
         if (((HttpObject) message).decoderResult().isFailure()) {
             parts.add(Optional.of(
                     new Malformed(((HttpObject) message).decoderResult().cause())));
