@@ -20,4 +20,4 @@ A permit for each chunk in hand was the proposed fix. The files' share has room 
 
 The cost is one more copy of each byte. With the spools full, a chunk is read up to eight times.
 
-Test: `SlowDownloadsIT`.
+Test: `FilesIT.downloadsThatNobodyReadsHoldNoChunksInTheHeap`.

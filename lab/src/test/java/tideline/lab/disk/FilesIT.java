@@ -1,9 +1,13 @@
 package tideline.lab.disk;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,6 +43,31 @@ class FilesIT {
             file.checkAt(train.api(), file.uploadTo(depot.api()));
             assertEquals(0, figure(train, "/cached_file_bytes"));
             assertTrue(figure(depot, "/sent/bytes") < 310_000_000, figure(depot, "/sent/bytes") + " bytes");
+        }
+    }
+
+    @Test
+    void downloadsThatNobodyReadsHoldNoChunksInTheHeap() throws Exception {
+        List<Socket> clients = new ArrayList<>();
+        try (var fleet = new LocalFleet(dir, "fleet")) {
+            var depot = start(fleet, fleet.spec("depot-1", Role.DEPOT).withJavaOptions("-Xmx256m"));
+            var file = new RandomFile(1, 8 << 20);
+            String tag = file.uploadTo(depot.api());
+            var url = URI.create(depot.api().url());
+            for (int i = 0; i < 600; i++) {
+                var client = new Socket();
+                clients.add(client);
+                client.setReceiveBufferSize(4096);
+                client.connect(new InetSocketAddress(url.getHost(), url.getPort()));
+                client.getOutputStream()
+                        .write(("GET " + file.path() + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(US_ASCII));
+                assertEquals("HTTP/1.1 200", new String(client.getInputStream().readNBytes(12), US_ASCII));
+            }
+            file.checkAt(depot.api(), tag);
+        } finally {
+            for (Socket client : clients) {
+                client.close();
+            }
         }
     }
 
