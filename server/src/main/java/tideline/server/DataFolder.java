@@ -23,6 +23,7 @@ import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.files.content.FileFolder;
+import tideline.server.backup.ImportNotes;
 import tideline.server.certs.RevocationFiles;
 import tideline.server.disk.DamageDate;
 import tideline.server.disk.DiskReserve;
@@ -189,6 +190,10 @@ public final class DataFolder implements Closeable {
 
     Path importedOriginals() {
         return path.resolve("imported");
+    }
+
+    public ImportNotes importNotes() {
+        return new ImportNotes(List.of(owedByCopies(), importedOriginals()));
     }
 
     public Quarantine quarantine() {

@@ -230,7 +230,7 @@ public final class Server implements AutoCloseable {
                 guard::tokens,
                 new UserDirectory(stored.store(), this::isRestoring, replica::noteDamage),
                 rules,
-                new BackupCall(blockingReplica, blockingFiles, guard::revocationsToBackUp),
+                new BackupCall(blockingReplica, blockingFiles, guard::revocationsToBackUp, folder.importNotes()),
                 new Metrics(this::vitals),
                 answers);
         http = clients.serveWith(

@@ -98,7 +98,8 @@ class OutboxFilesTest {
                                 new byte[0],
                                 0,
                                 Scope.ALL,
-                                false),
+                                false,
+                                List.of()),
                         source,
                         null,
                         parcel -> parcel,
@@ -158,7 +159,8 @@ class OutboxFilesTest {
                         new byte[0],
                         0,
                         Scope.ALL,
-                        false);
+                        false,
+                        List.of());
                 assertThrows(
                         OutboxUnreadableException.class,
                         () -> BackupWriter.write(header, source, null, parcel -> parcel, new ByteArrayOutputStream()));

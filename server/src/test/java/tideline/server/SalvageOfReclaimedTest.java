@@ -15,6 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tideline.base.disk.FileTrees;
+import tideline.clock.Lineage;
+import tideline.record.range.Scope;
 import tideline.server.offline.UnplacedWrites;
 import tideline.store.RocksStore;
 import tideline.store.StoreRemains;
@@ -70,6 +72,17 @@ class SalvageOfReclaimedTest {
         FileTrees.delete(dir.resolve("depot"));
         TestServer.depot(dir, "depot").close();
         loseManifest();
+
+        assertEquals(before, afterTheRunbook());
+    }
+
+    @Test
+    void butARecordOutsideItsScopeIsNotTakenForRemoved() throws Exception {
+        try (var narrowed = RocksStore.open(store, new Lineage())) {
+            narrowed.restrictTo(Scope.parse(List.of("defects/a..t")));
+            narrowed.sweep();
+        }
+        new TableEnds(store).review();
 
         assertEquals(before, afterTheRunbook());
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
 import tideline.record.entry.EntryScanner;
+import tideline.record.range.RangeSet;
 import tideline.store.memtable.AppliedMaps;
 import tideline.store.rocks.TableRemains;
 import tideline.store.row.RowCursor;
@@ -35,6 +36,15 @@ public record StoreRemains(ClockMap writes, boolean isWhole) {
             return ClockMap.of(remains.labels().stream()
                     .flatMap(label -> AppliedMaps.fromLabel(label).reclaimProgress().map().heads().stream())
                     .toList());
+        }
+    }
+
+    /** The records that the store held throughout the time of those tables. Likewise. */
+    public static RangeSet heldByLabels(List<Path> tables) {
+        try (var remains = new TableRemains(tables)) {
+            return remains.labels().stream()
+                    .map(label -> AppliedMaps.fromLabel(label).scope().stored())
+                    .reduce(RangeSet.ALL, RangeSet::intersect);
         }
     }
 

@@ -23,6 +23,7 @@ import tideline.sync.commit.IdempotencyRecord;
  * @param featureLevel the highest that the replica knew its fleet to have reached
  * @param scope the records that its snapshot has
  * @param hasFiles whether files follow the snapshot
+ * @param importNotes see {@link ImportNotes}
  */
 public record BackupHeader(
         String replica,
@@ -35,7 +36,8 @@ public record BackupHeader(
         byte[] signedMaps,
         int featureLevel,
         Scope scope,
-        boolean hasFiles) {
+        boolean hasFiles,
+        List<ImportNotes.Note> importNotes) {
     private static final int VERSION = 3;
 
     /** Of the releases that had no outbox. */
@@ -59,7 +61,8 @@ public record BackupHeader(
                 .bytes(3, signedMaps)
                 .number(4, featureLevel)
                 .values(5, scope.isAll() ? List.<Scope>of() : List.of(scope), Scope::writeTo)
-                .flag(6, hasFiles);
+                .flag(6, hasFiles)
+                .values(7, importNotes, ImportNotes.Note::writeTo);
         return out.toBytes();
     }
 
@@ -85,6 +88,7 @@ public record BackupHeader(
                 fields.bytes(3),
                 (int) fields.numberUpTo(4, Integer.MAX_VALUE),
                 fields.values(5, 1, Scope::readFrom).stream().findFirst().orElse(Scope.ALL),
-                fields.flag(6));
+                fields.flag(6),
+                fields.values(7, Integer.MAX_VALUE, ImportNotes.Note::readFrom));
     }
 }

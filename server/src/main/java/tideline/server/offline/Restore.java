@@ -54,6 +54,7 @@ public final class Restore {
                 if (name.equals(backup.header().replica())) {
                     IdempotencyRecordFile.restore(
                             new FileDisk(folder.log()), backup.header().idempotencyRecords());
+                    folder.importNotes().restore(backup.header().importNotes());
                 }
                 damaged = install(backup, folder, name);
             } catch (IOException | RuntimeException failure) {

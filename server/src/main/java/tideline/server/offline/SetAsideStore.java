@@ -17,6 +17,7 @@ import tideline.record.entry.StoredRecord;
 import tideline.record.entry.Tombstone;
 import tideline.record.merge.ImpliedTombstones;
 import tideline.record.merge.RecordState;
+import tideline.record.range.RangeSet;
 import tideline.store.StoreRemains;
 import tideline.store.rocks.TableEnds;
 import tideline.store.rocks.TableRemains;
@@ -35,6 +36,9 @@ final class SetAsideStore implements AutoCloseable {
     private final CachedCausalContext dealtWith;
     private final CachedCausalContext reclaimed;
 
+    /** That a scoped train's store lacks any other record says nothing. */
+    private final RangeSet held;
+
     /** Stands for whichever writes made the reclaimed tombstones. Null if the replica has all of those. */
     private final @Nullable Tag remover;
 
@@ -46,6 +50,7 @@ final class SetAsideStore implements AutoCloseable {
         tables = new TableRemains(folder);
         ClockMap map = StoreRemains.reclaimedByLabels(TableRemains.tablesIn(folder));
         reclaimed = new CachedCausalContext(new CausalContext(lineage, map));
+        held = StoreRemains.heldByLabels(TableRemains.tablesIn(folder));
         remover = map.heads().stream()
                 .filter(head -> !dealtWith.covers(head))
                 .findFirst()
@@ -78,7 +83,7 @@ final class SetAsideStore implements AutoCloseable {
 
     /** Whether its list of tables says which of this record's rows is the newest, or no reclaimed removal makes that matter. */
     boolean vouchesFor(Key key) {
-        return remover == null || tables.findListed(key) != null;
+        return remover == null || !held.contains(key) || tables.findListed(key) != null;
     }
 
     /** Whether the tombstone of a write that removed this one's values may have been reclaimed. */
@@ -94,6 +99,7 @@ final class SetAsideStore implements AutoCloseable {
      */
     RecordState impliedRemovals(Key key, RecordState merged) {
         if (remover == null
+                || !held.contains(key)
                 || merged.survivors().stream()
                         .noneMatch(version -> reclaimed.covers(version.clock(), version.tick()))) {
             return RecordState.EMPTY;

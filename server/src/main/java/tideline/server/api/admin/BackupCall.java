@@ -16,6 +16,7 @@ import tideline.server.backup.BackupHeader;
 import tideline.server.backup.BackupSource;
 import tideline.server.backup.BackupWriter;
 import tideline.server.backup.FileSaver;
+import tideline.server.backup.ImportNotes;
 import tideline.server.http.Problem;
 import tideline.server.http.Response;
 import tideline.sync.host.FeatureLevel;
@@ -28,11 +29,14 @@ public final class BackupCall {
     private final BlockingReplica replica;
     private final BlockingFiles files;
     private final Supplier<List<byte[]>> revocations;
+    private final ImportNotes importNotes;
 
     /** A backup reads far ahead of its client, on threads of its own, so there is memory for only one at a time. */
     private final Semaphore running = new Semaphore(1, true);
 
-    public BackupCall(BlockingReplica replica, BlockingFiles files, Supplier<List<byte[]>> revocations) {
+    public BackupCall(
+            BlockingReplica replica, BlockingFiles files, Supplier<List<byte[]>> revocations, ImportNotes importNotes) {
+        this.importNotes = importNotes;
         this.files = files;
         this.revocations = revocations;
         this.replica = replica;
@@ -48,6 +52,8 @@ public final class BackupCall {
         Storage storage = replica.storage();
         byte[] metadata = requireNonNullElse(storage.disk().readAll(ReplicaMetadata.FILE), new byte[0]);
         return Response.of(200, "application/octet-stream", out -> {
+            // A note is deleted once its removals are saved, which may be just after the snapshot.
+            List<ImportNotes.Note> earlierNotes = importNotes.read(List.of(), call.allowsPartial());
             try (var source = BackupSource.open(storage.store(), storage.outbox())) {
                 replica.noteBackedUp(source.writes());
                 ClockMap map = source.snapshot().map();
@@ -68,7 +74,8 @@ public final class BackupCall {
                                 proofs.signedMaps(map),
                                 FeatureLevel.reached(storage.outbox().root()),
                                 storage.store().scope(),
-                                hasFiles),
+                                hasFiles,
+                                importNotes.read(earlierNotes, call.allowsPartial())),
                         source,
                         hasFiles ? saver : null,
                         proofs::toBackUp,
