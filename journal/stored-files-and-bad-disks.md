@@ -21,7 +21,7 @@ A copy that could not be looked for, as when no descriptor is free, used to be g
 
 ## The sweep
 
-`FileDamageTest` runs eight faults against three parts of a file, for four kinds of copy, which is 96 cases. A reader asks five times a second throughout, since N943 showed only while the file stayed in memory.
+`FileDamageTest` runs eight faults against three parts of a file, for four kinds of copy, which is 96 cases. The old code failed 60 of them. A reader asks five times a second throughout, since N943 showed only while the file stayed in memory.
 
 The sweep found a bug in the first version of this fix. A copy with no readable list fetched the list from a peer, stored it, and was surveyed again. If the disk still refused the list, that went round for ever, and the reader was never answered. There is now one such survey at most.
 It also found an older bug of the same shape. A damaged copy that could not be written to fetched its list over and over. Its readers are now served through memory, as at a replica that stores no copy.

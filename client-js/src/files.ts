@@ -32,7 +32,7 @@ export interface DownloadOptions extends FileOptions {
 /** Read either `stream` or `blob()`, once. Both fail if the bytes are cut short. */
 export interface FileContent {
   type: string;
-  /** Of these bytes, which may be a part of the file. */
+  /** Of these bytes, which may be a part of the file. NaN if a proxy compresses the answer of a replica of 0.5.0. */
   size: number;
   isPart: boolean;
   /** The file's hash, in quotes. */
@@ -122,7 +122,7 @@ export class FileField {
 
 const contentOf = (response: Response, signal?: AbortSignal): FileContent => ({
   type: response.headers.get("Content-Type")!,
-  size: Number(response.headers.get("Content-Length")),
+  size: Number(response.headers.get("Tideline-File-Bytes") ?? response.headers.get("Content-Length") ?? NaN),
   isPart: response.status === 206,
   etag: response.headers.get("ETag")!.replace(/^W\//, ""),
   stream: response.body ?? new Blob().stream(),

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { createHash, randomBytes } from "node:crypto";
 import { after, test } from "node:test";
 import { type FileReference, Tideline } from "tideline-client";
-import { Replica } from "./replica.js";
+import { Replica, TOKEN } from "./replica.js";
 
 const depot = await new Replica("depot-1").start();
 const defects = depot.client.collection<{ photo: FileReference; note: string }>("defects");
@@ -39,4 +39,18 @@ test("an upload outside the user's ranges is refused with its reason", async () 
   const { token } = await depot.client.users.issueToken("ann");
   const ann = new Tideline({ url: `http://${depot.http}`, token });
   await assert.rejects(ann.collection("defects").file("1", "photo").put(photo), { status: 403 });
+});
+
+test("a file's size survives a proxy that drops its Content-Length", async () => {
+  await defects.file("zipped", "photo").put(photo.subarray(0, 20_000));
+  const compressing = async (request: Request) => {
+    const answer = await fetch(request);
+    const headers = new Headers(answer.headers);
+    headers.delete("Content-Length");
+    return new Response(answer.body, { status: answer.status, headers });
+  };
+  const client = new Tideline({ url: `http://${depot.http}`, token: TOKEN, fetch: compressing });
+  const content = await client.collection<{ photo: FileReference }>("defects").file("zipped", "photo").get();
+  assert.equal(content?.size, 20_000);
+  await content.blob();
 });

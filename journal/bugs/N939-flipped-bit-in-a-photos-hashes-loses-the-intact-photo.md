@@ -16,9 +16,9 @@ A survey called every chunk unsound if the list was, and only a peer could suppl
 
 `CopySurvey` hashes the contents when the list is bad. If they add up to the file's id, it cuts the old list off and writes the new one, so a bad sector under the list is left behind. That costs one more reading of a damaged file.
 
-The same mistake had a second form. A copy with a bad list and one bad chunk fetched the list from a peer, and then fetched every chunk, as if it had none. It is now surveyed again once it has the list.
+A copy with a bad list and a bad chunk cannot make its list, and no longer serves a peer without one. So it fetches the list, and is then surveyed again, which finds its sound chunks.
 
-Tests: `FileDamageTest`, in each sweep, and `aCopyWithABadListKeepsItsSoundChunksForAPeerThatLacksThem`.
+Tests: `FileDamageTest`, in each sweep. `aCopyWithABadListKeepsItsSoundChunksForAPeerThatLacksThem` covers the second case, and passed before the fix too.
 
 ## What is left
 

@@ -9,7 +9,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.util.Optional;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.hc.core5.concurrent.Cancellable;
+import org.jspecify.annotations.Nullable;
 import tideline.client.TidelineException.NoAnswer;
 
 /**
@@ -44,6 +50,28 @@ final class Download extends FilterInputStream {
         } catch (IOException e) {
             throw new NoAnswer(endpoint, e);
         }
+    }
+
+    /** One thread at a time reads them, in order, even if the stream is made parallel. Closing it closes this. */
+    Stream<String> lines() {
+        var each = new Spliterators.AbstractSpliterator<String>(Long.MAX_VALUE, Spliterator.ORDERED) {
+            private boolean hasEnded;
+
+            @Override
+            public boolean tryAdvance(Consumer<? super String> action) {
+                Optional<String> line = hasEnded ? Optional.empty() : nextLine();
+                hasEnded = line.isEmpty();
+                line.ifPresent(action);
+                return !hasEnded;
+            }
+
+            // A split waits for a batch of lines, which an endless answer may never send.
+            @Override
+            public @Nullable Spliterator<String> trySplit() {
+                return marksEnd ? super.trySplit() : null;
+            }
+        };
+        return StreamSupport.stream(each, false).onClose(this::close);
     }
 
     @Override

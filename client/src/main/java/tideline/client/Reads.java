@@ -203,11 +203,7 @@ record Reads(Http http, Wait condition, boolean isWithinScope) {
     }
 
     private Stream<String> lines(Target target, Map<String, String> headers) {
-        Download lines = http.stream(target, condition, headers);
-        return Stream.generate(lines::nextLine)
-                .takeWhile(Optional::isPresent)
-                .map(Optional::orElseThrow)
-                .onClose(lines::close);
+        return http.stream(target, condition, headers).lines();
     }
 
     private Stream<Shown> pages(Target target, @Nullable String after, long limit) {

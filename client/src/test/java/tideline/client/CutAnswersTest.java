@@ -1,6 +1,7 @@
 package tideline.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -12,9 +13,11 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tideline.client.TidelineException.NoAnswer;
@@ -48,6 +51,19 @@ class CutAnswersTest {
         }
         assertThrows(NoAnswer.class, () -> call(chunked(RECORD), export), "whatever its type says");
         assertEquals(2, call(chunked(whole).replace("application/json", type), export));
+    }
+
+    @Test
+    void aWholeExportIsWholeAndInOrderForAParallelStreamToo() throws Exception {
+        List<String> ids = IntStream.range(0, 5_000).mapToObj(Integer::toString).toList();
+        String whole =
+                ids.stream().map(id -> RECORD.replace("\"1\"", '"' + id + '"')).collect(joining()) + "\n";
+
+        call(chunked(whole), client -> {
+            assertEquals(
+                    ids, client.export().parallel().map(record -> record.id()).toList());
+            return 0L;
+        });
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -270,7 +271,8 @@ class TidelineTest {
 
     @Test
     void aRetryIsNotSaidToBeRefusedIfItsFirstRequestMayHaveBeenSaved() {
-        Tideline keyed = replica.client.withIdempotencyKey("k");
+        // The process remembers keys, so one that another test has sent would be a retry from the start.
+        Tideline keyed = replica.client.withIdempotencyKey(UUID.randomUUID().toString());
         replica.answers(503, "{}");
         replica.answers(503, "{}");
 

@@ -3,6 +3,7 @@ package tideline.server.api.auth;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import tideline.server.api.json.DiskIdHeader;
+import tideline.server.api.json.FileBytesHeader;
 import tideline.server.api.json.KeysKeptHeader;
 import tideline.server.api.json.ScopeHeader;
 import tideline.server.api.json.StateHeader;
@@ -24,6 +25,7 @@ public record CrossOrigin(Handler api, AllowedOrigins allowed) implements Handle
             "ETag",
             "Retry-After",
             "Content-Range",
+            FileBytesHeader.NAME,
             StateHeader.NAME,
             KeysKeptHeader.NAME,
             DiskIdHeader.NAME,

@@ -15,6 +15,7 @@ import tideline.record.entry.StoredRecord;
 import tideline.record.origin.FieldTags;
 import tideline.server.api.call.BlockingFiles;
 import tideline.server.api.call.Call;
+import tideline.server.api.json.FileBytesHeader;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.StateHeader;
 import tideline.server.api.records.RecordReads;
@@ -67,6 +68,7 @@ public final class FileReads {
                         file.reference().type(),
                         out -> download.send(range, deadlineNanos, out))
                 .header("Content-Length", Long.toString(range.until() - range.from()))
+                .header(FileBytesHeader.NAME, Long.toString(range.until() - range.from()))
                 .header("ETag", entityTag)
                 .header("Accept-Ranges", "bytes")
                 .header("Cache-Control", "private, no-cache");
