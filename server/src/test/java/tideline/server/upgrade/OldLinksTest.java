@@ -100,7 +100,7 @@ class OldLinksTest {
             socket.getOutputStream().write(new ByteWriter().sized(greeting).toBytes());
 
             String answer = new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
-            assertTrue(answer.contains("cannot link with versions 7 to 8: upgrade the older replica"), answer);
+            assertTrue(answer.contains("cannot link with versions 7 to 9: upgrade the older replica"), answer);
         }
     }
 

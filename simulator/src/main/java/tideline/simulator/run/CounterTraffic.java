@@ -95,7 +95,7 @@ final class CounterTraffic {
     private void upgradeOneByOne(List<Machine> known) {
         List<Machine> old = Stream.concat(known.stream(), fleet.machines().stream())
                 .distinct()
-                .filter(machine -> machine.settings().linkVersion() < ProtocolVersions.NEWEST)
+                .filter(machine -> machine.settings().linkVersion() < ProtocolVersions.APPLICATIONS)
                 .toList();
         if (!old.isEmpty()) {
             fleet.timeline().after(random.nextInt(LONGEST_UPGRADE_GAP_MILLIS), () -> {

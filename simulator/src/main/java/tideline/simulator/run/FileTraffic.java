@@ -86,7 +86,7 @@ final class FileTraffic {
     }
 
     private static boolean isOld(Machine machine) {
-        return machine.settings().linkVersion() < ProtocolVersions.NEWEST;
+        return machine.settings().linkVersion() < ProtocolVersions.APPLICATIONS;
     }
 
     private void actAt(Machine machine) {

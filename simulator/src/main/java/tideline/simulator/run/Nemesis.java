@@ -454,7 +454,7 @@ final class Nemesis {
         if (isSafe
                 && reverting == null
                 // Once there are counters, an older replica gets nothing until it is upgraded.
-                && !(fleet.usesCounters() && train.settings().linkVersion() < ProtocolVersions.NEWEST)
+                && !(fleet.usesCounters() && train.settings().linkVersion() < ProtocolVersions.APPLICATIONS)
                 && fleet.machinesThatAre(Role.TRAIN).size() > 1
                 && fleet.machines().remove(train)) {
             reverting = train;

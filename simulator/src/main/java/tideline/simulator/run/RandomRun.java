@@ -294,13 +294,15 @@ final class RandomRun {
         return neighbours;
     }
 
-    /** @param mayBeOld false for a scoped train and its depots, since no earlier release knows of scopes */
+    /** @param mayBeOld false for a scoped train and its depots, since the oldest version knows of no scopes */
     private void chooseNextMachine(boolean mayBeOld) {
         fleet.limitLogs(anyLimits());
         fleet.reclaimAfter(reclaims ? oneOf(0, 2_000, 2_000, 10_000, 10_000) : ReplicaSettings.NEVER);
         fleet.catchUp(random.nextInt(5) == 0 ? CatchUpMode.EXACT : CatchUpMode.AUTO);
         boolean isOld = mayBeOld && isMixed && random.nextBoolean();
-        fleet.speak(isOld ? ProtocolVersions.OLDEST : ProtocolVersions.NEWEST);
+        boolean isPrevious = isMixed && fleet.machines().size() % 2 == 1;
+        fleet.speak(
+                isOld ? ProtocolVersions.OLDEST : isPrevious ? ProtocolVersions.APPLICATIONS : ProtocolVersions.NEWEST);
     }
 
     /** So small that the log is being truncated for most of the run. */

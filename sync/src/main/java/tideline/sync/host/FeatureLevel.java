@@ -53,7 +53,7 @@ public final class FeatureLevel {
 
     /** What this replica's entry in the roster says. */
     public static int supported(Environment env) {
-        return env.settings().linkVersion() < ProtocolVersions.NEWEST ? BASELINE : HIGHEST;
+        return env.settings().linkVersion() < ProtocolVersions.APPLICATIONS ? BASELINE : HIGHEST;
     }
 
     /** Does nothing if that level is known to have been reached. */

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.wire.Peer;
 import tideline.sync.wire.StateMessage.TargetsHeld;
 import tideline.sync.wire.StateMessage.TargetsWanted;
@@ -56,7 +57,11 @@ final class HeldTargets {
         return areWantedByPeer;
     }
 
+    /** An older peer knows no such notice, and gets the targets that still stand once it says that it is current. */
     void hold(RelayedTarget relayed) {
+        if (peer.version() < ProtocolVersions.HELD_TARGETS) {
+            return;
+        }
         held.put(Giver.of(relayed.target()), relayed);
         if (!saysHeld) {
             saysHeld = true;

@@ -33,10 +33,10 @@ final class OutdatedPeer {
     /** Null if the peer can be served. */
     static @Nullable OutdatedPeer of(Link link, ClockMap newest, Environment env) {
         int least = env.settings().minPeerVersion();
-        if (link.version() < ProtocolVersions.NEWEST
+        if (link.version() < ProtocolVersions.APPLICATIONS
                 && (env.store().hasUsers() || !env.store().updatedFields().isEmpty())) {
             // It would refuse every block and snapshot that has a user, a counter or a set, and ask again at once.
-            least = ProtocolVersions.NEWEST;
+            least = Math.max(least, ProtocolVersions.APPLICATIONS);
         }
         if (link.version() >= least) {
             return null;

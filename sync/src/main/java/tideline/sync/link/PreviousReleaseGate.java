@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import tideline.base.bytes.MalformedException;
 import tideline.sync.host.Environment;
 import tideline.sync.host.FeatureLevel;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.wire.Message;
 import tideline.sync.wire.Message.CommonHeads;
 import tideline.sync.wire.Message.Heartbeat;
@@ -45,7 +46,7 @@ final class PreviousReleaseGate {
     }
 
     void on(Message message) {
-        if (link.version() >= env.settings().linkVersion()) {
+        if (link.version() >= Math.min(env.settings().linkVersion(), ProtocolVersions.APPLICATIONS)) {
             receiver.accept(message);
             return;
         }

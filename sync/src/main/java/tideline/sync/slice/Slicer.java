@@ -11,10 +11,11 @@ import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.record.block.HeaderCoder;
 import tideline.record.block.RowFilter;
-import tideline.record.range.RangeSet;
 import tideline.sync.delta.SliceSource;
 import tideline.sync.host.Environment;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.slice.SliceWorkers.Place;
+import tideline.sync.wire.Peer;
 
 /**
  * Filters the log for one stream. A message is made in {@link Round}s, each of which reads a few blocks and filters them side
@@ -50,6 +51,7 @@ final class Slicer implements SliceSource {
     private final Runnable onClose;
     private final HeaderCoder coder = new HeaderCoder();
     private final PackingChoice packing;
+    private final boolean mustPack;
     private int messageBytes;
     private double shareOfBytes = FIRST_SHARE_OF_BYTES;
     private volatile boolean closed;
@@ -59,7 +61,7 @@ final class Slicer implements SliceSource {
 
     Slicer(
             Environment env,
-            RangeSet scope,
+            Peer peer,
             SettlingWait settling,
             SliceWorkers live,
             SliceWorkers backlogs,
@@ -71,7 +73,8 @@ final class Slicer implements SliceSource {
         this.settling = settling;
         this.live = live;
         this.backlogs = backlogs;
-        filter = RowFilter.of(scope);
+        filter = RowFilter.of(peer.scope());
+        mustPack = peer.version() < ProtocolVersions.SPLIT_SLICES;
         packing = new PackingChoice(env.tuning().readBytes());
         messageBytes = Math.ceilDiv(env.tuning().readBytes(), FIRST_ONE_IN);
     }
@@ -86,7 +89,7 @@ final class Slicer implements SliceSource {
             fromLog.run();
             return;
         }
-        boolean packs = packing.packs(wanted.flow(), backlogs.hasThreadToSpare(), env.nowMillis());
+        boolean packs = mustPack || packing.packs(wanted.flow(), backlogs.hasThreadToSpare(), env.nowMillis());
         backlogs.countPackers(packs ? 1 : 0);
         long askedMillis = env.nowMillis();
         backlogs.run(

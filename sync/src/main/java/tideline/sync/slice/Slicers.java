@@ -35,6 +35,6 @@ public final class Slicers {
     public SliceSource open(Peer peer) {
         upkeep.countStreams(1);
         var settling = new SettlingWait(env, unsettled, hasSecondDepot);
-        return new Slicer(env, peer.scope(), settling, live, backlogs, index, () -> upkeep.countStreams(-1));
+        return new Slicer(env, peer, settling, live, backlogs, index, () -> upkeep.countStreams(-1));
     }
 }

@@ -26,16 +26,16 @@ class ProtocolVersionsTest {
     void theNewestVersionInCommonIsChosen() {
         assertEquals(7, read("8600"), "0.4.0, which speaks 6 and 7");
         assertEquals(7, read("07"));
-        assertEquals(8, read("8700"));
-        assertEquals(8, read("8800"), "a later release that speaks 8 and 9");
+        assertEquals(8, read("8700"), "0.5.0, which speaks 7 and 8");
+        assertEquals(9, read("8900"), "a later release that speaks 9 and 10");
     }
 
     @Test
     void withNoVersionInCommonBothRangesAreNamed() {
         assertEquals(
-                "versions 2 to 6 of the protocol cannot link with versions 7 to 8: upgrade the older replica, one release at a time",
+                "versions 2 to 6 of the protocol cannot link with versions 7 to 9: upgrade the older replica, one release at a time",
                 assertThrows(MalformedException.class, () -> read("8280808000")).getMessage());
-        assertThrows(MalformedException.class, () -> read("8900"));
+        assertThrows(MalformedException.class, () -> read("8a00"));
     }
 
     private static int read(String hex) {

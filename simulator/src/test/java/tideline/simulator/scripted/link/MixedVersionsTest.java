@@ -27,7 +27,7 @@ class MixedVersionsTest extends Script {
         Machine train = fleet.addTrain("train-1", "depot-1");
         fleet.converge();
 
-        for (int[] versions : new int[][] {{8, 7}, {8, 8}, {7, 8}}) {
+        for (int[] versions : new int[][] {{8, 7}, {8, 8}, {7, 8}, {9, 8}, {9, 9}, {8, 9}, {7, 9}}) {
             save(depot, 1);
             save(train, 1);
             depot.restartSpeaking(versions[0]);

@@ -25,6 +25,7 @@ import tideline.simulator.scripted.Script;
 import tideline.simulator.world.Machine;
 import tideline.simulator.world.NetworkRoute;
 import tideline.sync.host.Lane;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.SyncTuning;
 import tideline.sync.wire.Message;
@@ -61,6 +62,16 @@ class BusyDepotTest extends Script {
         assertTrue(rows <= 2 * MISSED / 10, rows + " rows came, for a tenth of the writes");
         assertNotNull(read(train, "0.200"));
         assertNull(read(train, "1.201"));
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void unlessItsTrainIsTooOldToReadThem() {
+        fleet.speak(ProtocolVersions.SPLIT_SLICES - 1);
+        Machine train = comeBackOver(NetworkRoute.FAST, 20, 1);
+
+        assertEquals(0, shareOfSplitWrites());
+        assertNotNull(read(train, "0.200"));
         finish();
     }
 

@@ -7,11 +7,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tideline.sync.model.ReplicaState.CATCHING_UP;
 import static tideline.sync.model.ReplicaState.CURRENT;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.simulator.world.Machine;
 import tideline.sync.host.Lane;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.Wait;
+import tideline.sync.wire.Message;
+import tideline.sync.wire.StateMessage.TargetsHeld;
+import tideline.sync.wire.StateMessage.TargetsWanted;
 
 /** A depot catches up while its far peers keep from it the target of a depot that it cannot reach. */
 class HeldTargetsTest extends LargeFleetScript {
@@ -62,6 +68,26 @@ class HeldTargetsTest extends LargeFleetScript {
         become(CURRENT, late);
 
         assertTrue(late.shown().containsAll(fleet.clients().saved()), fleet::toString);
+        finish();
+    }
+
+    @RepeatedTest(SEEDS)
+    void aDepotThatIsTooOldForTheNoticeIsSentNone() {
+        late.restartSpeaking(ProtocolVersions.HELD_TARGETS - 1);
+        late.slowDown(Lane.APPLY, 20_000, 20_001);
+        List<Message> notices = new ArrayList<>();
+        fleet.network().eavesdrop((_, to, message) -> {
+            if (to == late && (message instanceof TargetsHeld || message instanceof TargetsWanted)) {
+                notices.add(message);
+            }
+        });
+        save(depot(1), 1);
+        fleet.runFor(ofSeconds(10));
+        relay.leaveRoomFor(0);
+        revealBacklogAsTheTreeStalls();
+        fleet.runFor(ofSeconds(5));
+
+        assertEquals(List.of(), notices);
         finish();
     }
 
