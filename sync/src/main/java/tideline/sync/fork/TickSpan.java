@@ -87,6 +87,9 @@ public record TickSpan(long clock, long afterTick, long lastTick) {
     }
 
     private List<Write> readFromLog(Storage storage, int mostWrites, long mostBytes) {
+        if (!storage.lineage().knows(clock)) {
+            return List.of();
+        }
         LogExtent log = storage.log().extent();
         CausalContext unwanted = allBut(log.newest(), storage);
         List<Write> writes = new ArrayList<>();
