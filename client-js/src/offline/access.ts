@@ -1,6 +1,7 @@
 // Which tokens open a copy.
 
 import { Locked } from "../errors.js";
+import { pause } from "../events.js";
 import type { Connection } from "../http.js";
 import type { Database } from "./database.js";
 import type { OfflineOptions } from "./types.js";
@@ -21,7 +22,12 @@ export async function databaseNameOf(token: string, name = ""): Promise<string> 
   return `tideline/${hex(await sha256(utf8(`${userOf(token) ?? ""}/${name}`)))}`;
 }
 
+/** A read waits no longer for the application's token, which may itself need the network. */
+const TOKEN_MILLIS = 200;
+
 export class Access {
+  #noticing?: Promise<unknown>;
+
   private constructor(
     private readonly database: Database,
     private readonly connection: Connection,
@@ -32,7 +38,7 @@ export class Access {
   /** While no other tab writes. */
   static async open(database: Database, connection: Connection, token: string, options: OfflineOptions) {
     const { key, previousToken } = options;
-    const wraps = await database.read().objectStore("wraps").getAll();
+    const wraps = await (await database.read()).objectStore("wraps").getAll();
     const openWith = async (secret: string) =>
       (await Promise.all(wraps.map((wrap) => Vault.unwrap(wrap, secret, key)))).find(Boolean);
     const vault = wraps.length
@@ -59,11 +65,25 @@ export class Access {
     return (this.current = token);
   }
 
+  /** Between calls, since a live sync is one call for hours, and the page may forget its old token meanwhile. */
+  async noticeRotation() {
+    if (typeof this.connection.token !== "function" || this.#noticing) return;
+    const noticed = new AbortController();
+    // The next call to a replica meets the same failure, and reports it.
+    this.#noticing = this.token()
+      .catch(() => {})
+      .finally(() => {
+        this.#noticing = undefined;
+        noticed.abort();
+      });
+    await pause(TOKEN_MILLIS, noticed.signal);
+  }
+
   /** Once a replica has accepted a token. Until then it may be a mistake, and must not be the only way in. */
   async forgetTokensBefore(token: string) {
     const key = await this.#keyOfWrapFor(token);
     const earlier = key && IDBKeyRange.upperBound(key, true);
-    if (earlier && (await this.database.read().objectStore("wraps").count(earlier)))
+    if (earlier && (await (await this.database.read()).objectStore("wraps").count(earlier)))
       await this.database.note((tx) => tx.objectStore("wraps").delete(earlier));
   }
 
@@ -74,7 +94,7 @@ export class Access {
   }
 
   async #keyOfWrapFor(token: string): Promise<number | undefined> {
-    const store = this.database.read().objectStore("wraps");
+    const store = (await this.database.read()).objectStore("wraps");
     const [keys, wraps] = await Promise.all([store.getAllKeys(), store.getAll()]);
     const fits = await Promise.all(wraps.map((wrap) => this.vault.isWrapFor(wrap, token)));
     return keys[fits.indexOf(true)];

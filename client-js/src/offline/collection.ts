@@ -11,6 +11,7 @@ import { textOf } from "./edit.js";
 import { OfflineFile } from "./file.js";
 import { matchesOf, pageOf, projected } from "./queries.js";
 import { covers, type IdSpan, overlaps, spanOfId, spanOfPrefix, spansOf } from "./ranges.js";
+import { scopeOf } from "./rights.js";
 import type { Tab } from "./tab.js";
 import type {
   Change,
@@ -143,13 +144,15 @@ export class OfflineCollection<T extends object = Body> {
 
   /** In no order. */
   #all(): Stored<Body>[] {
-    const { copy, parts } = this.#tab.store;
+    const { copy, parts, header } = this.#tab.store;
+    const scope = scopeOf(header);
+    const isInScope = (id: string) => covers(scope, this.name, spanOfId(id));
+    const hasWithdrawn = header.readable && !same(header.synced?.scope, scope);
     const writes = [...parts.values()].map((ofRecord) => ofRecord[0]!.write);
     const edited = new Set(writes.filter(({ collection }) => collection === this.name).map(({ id }) => id));
     const all: Stored<Body>[] = [];
     for (const record of copy.recordsOf(this.name).values())
-      if (!edited.size || !edited.has(record.id)) all.push(record);
-    const isInScope = (id: string) => covers(this.#tab.store.header.wantedScope, this.name, spanOfId(id));
+      if ((!edited.size || !edited.has(record.id)) && (!hasWithdrawn || isInScope(record.id))) all.push(record);
     const versions = [...edited].filter(isInScope).map((id) => this.#shown(id));
     return all.concat(versions.filter(({ exists }) => exists).map(({ record }) => record));
   }
@@ -180,7 +183,10 @@ export class OfflineCollection<T extends object = Body> {
         421,
         `This reaches beyond the tablet's scope, which is ${wantedScope.join(", ")}. Give within: "scope" to read only that.`,
       );
-    return allowPartial || same(synced?.scope, wantedScope) || (areAllIn(wantedScope) && areAllIn(synced?.scope));
+    const scope = scopeOf(this.#tab.store.header);
+    if (!areAllIn(scope) && !(within === "scope" && spans.some((span) => overlaps(scope, this.name, span))))
+      throw new Refused(403, `Of the tablet's scope, its user may now read only [${scope.join(", ")}].`);
+    return allowPartial || same(synced?.scope, scope) || (areAllIn(scope) && areAllIn(synced?.scope));
   }
 
   #watch<Result>(asked: Query<Body>, { signal, ...options }: OfflineLiveOptions, answer: () => Result) {

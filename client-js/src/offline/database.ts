@@ -5,6 +5,9 @@ import { NotStored } from "../errors.js";
 import { randomBytes, type Sealed } from "./vault.js";
 
 const STORES = ["wraps", "header", "pages", "edits", "files", "reserve"] as const;
+/** It also keeps release 0.5.0, which would misread the edits, from sharing the queue. */
+const VERSION = 2;
+const ERASED = "this copy was erased, or opened by a later release";
 const RESERVE_PIECES = 8;
 const PIECE_BYTES = 1 << 16;
 
@@ -22,6 +25,8 @@ interface Schema extends DBSchema {
   edits: { key: number; value: Revised; indexes: { revision: number } };
   files: { key: string; value: { name: string; sealed: Blob; usedAtMillis: number } };
   reserve: { key: 0; value: Uint8Array[] };
+  /** Tells this database from one that has taken its name. */
+  identity: { key: 0; value: string };
 }
 
 export type Reading = IDBPTransaction<Schema, typeof STORES>;
@@ -30,23 +35,24 @@ export type Writing = IDBPTransaction<Schema, typeof STORES, "readwrite">;
 /** It may wait only for the transaction, which ends otherwise. It may be run twice. */
 export type Work = (tx: Writing) => Promise<unknown>;
 
-export class Database {
-  readonly #db: IDBPDatabase<Schema>;
+type Connection = IDBPDatabase<Schema>;
 
-  private constructor(db: IDBPDatabase<Schema>) {
-    this.#db = db;
-    db.onversionchange = () => db.close();
+export class Database {
+  readonly #gone = new AbortController();
+  readonly #name: string;
+  readonly #id: string;
+  #db: Connection;
+  #reopening?: Promise<void>;
+
+  private constructor(db: Connection, id: string) {
+    this.#name = db.name;
+    this.#id = id;
+    this.#db = this.#watched(db);
   }
 
   static async open(name: string): Promise<Database> {
-    const upgrade = (db: IDBPDatabase<Schema>) => {
-      db.createObjectStore("wraps", { autoIncrement: true });
-      db.createObjectStore("edits").createIndex("revision", "revision");
-      db.createObjectStore("files", { keyPath: "name" });
-      for (const store of ["header", "pages", "reserve"] as const) db.createObjectStore(store);
-    };
     try {
-      return new Database(await openDB<Schema>(name, 1, { upgrade }));
+      return new Database(...(await connect(name)));
     } catch (cause) {
       throw new NotStored(cause);
     }
@@ -56,9 +62,14 @@ export class Database {
     return deleteDB(name);
   }
 
-  read(): Reading {
+  /** Aborted once it is closed, erased, or opened by a later release. */
+  get gone(): AbortSignal {
+    return this.#gone.signal;
+  }
+
+  async read(): Promise<Reading> {
     try {
-      return this.#db.transaction(STORES);
+      return await this.#begin((db) => db.transaction(STORES));
     } catch (cause) {
       throw new NotStored(cause);
     }
@@ -86,8 +97,33 @@ export class Database {
     }
   }
 
-  close() {
+  close(why = "this copy was closed") {
+    this.#gone.abort(new Error(why));
     this.#db.close();
+  }
+
+  #watched(db: Connection): Connection {
+    db.onversionchange = () => this.close(ERASED);
+    return db;
+  }
+
+  /** A browser may close a connection by itself, for example while the tablet sleeps. */
+  async #begin<Tx>(transaction: (db: Connection) => Tx): Promise<Tx> {
+    this.gone.throwIfAborted();
+    try {
+      return transaction(this.#db);
+    } catch (failure) {
+      if ((failure as Error).name !== "InvalidStateError") throw failure;
+      await (this.#reopening ??= this.#reopen().finally(() => (this.#reopening = undefined)));
+      return transaction(this.#db);
+    }
+  }
+
+  async #reopen() {
+    const [db, id] = await connect(this.#name);
+    this.#db = this.#watched(db);
+    if (id !== this.#id || this.gone.aborted) this.close(ERASED);
+    this.gone.throwIfAborted();
   }
 
   /** All or nothing. */
@@ -95,7 +131,7 @@ export class Database {
     let tx: Writing | undefined;
     let isOver = false;
     try {
-      tx = this.#db.transaction(STORES, "readwrite", { durability });
+      tx = await this.#begin((db) => db.transaction(STORES, "readwrite", { durability }));
       tx.done.catch(() => (isOver = true));
       await work(tx);
       await tx.done;
@@ -104,6 +140,23 @@ export class Database {
       throw new NotStored(tx?.error ?? cause);
     }
   }
+}
+
+async function connect(name: string): Promise<[db: Connection, id: string]> {
+  const upgrade = (db: Connection, from: number) => {
+    if (from === 0) {
+      db.createObjectStore("wraps", { autoIncrement: true });
+      db.createObjectStore("edits").createIndex("revision", "revision");
+      db.createObjectStore("files", { keyPath: "name" });
+      for (const store of ["header", "pages", "reserve"] as const) db.createObjectStore(store);
+    }
+    // A failure aborts the upgrade, and is reported from there.
+    db.createObjectStore("identity")
+      .put(crypto.randomUUID(), 0)
+      .catch(() => {});
+  };
+  const db = await openDB<Schema>(name, VERSION, { upgrade });
+  return [db, (await db.get("identity", 0))!];
 }
 
 export const isFull = (failure: unknown) => failure instanceof NotStored && failure.isFull;

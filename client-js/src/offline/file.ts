@@ -1,8 +1,10 @@
 import { own } from "../conflicts.js";
+import { Refused } from "../errors.js";
 import { requireKnown } from "../http.js";
 import type { FileReference, Tag } from "../types.js";
 import { intentOf, requireFitForPath } from "./changes.js";
 import type { RecordKey } from "./edit.js";
+import { covers, spanOfId } from "./ranges.js";
 import { MAX_FILE_BYTES, referenceTo } from "./shelf.js";
 import type { Tab } from "./tab.js";
 import type { EditOptions } from "./types.js";
@@ -56,7 +58,10 @@ export class OfflineFile<T> {
   async get(options: { tag?: Tag } = {}): Promise<Blob | undefined> {
     requireKnown(options, ["tag"]);
     await this.#tab.ready();
-    const { field } = this.#path;
+    const { collection, id, field } = this.#path;
+    const { readable } = this.#tab.store.header;
+    if (readable && !covers(readable, collection, spanOfId(id)))
+      throw new Refused(403, "The tablet's user may no longer read this record.");
     const { body, conflicts } = this.#tab.store.shown(this.#path).record;
     const rival = own(conflicts, field)?.find(({ tag }) => tag === options.tag);
     const { $file, type } = ((rival ? rival.value : own(body, field)) ?? {}) as Partial<FileReference>;

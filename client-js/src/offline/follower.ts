@@ -1,16 +1,20 @@
-import { isRefusal, NoAnswer } from "../errors.js";
+import { isRefusal, NoAnswer, NotStored, Refused } from "../errors.js";
 import { pause } from "../events.js";
 import type { Http } from "../http.js";
 import { openSync } from "../sync.js";
 import type { Access } from "./access.js";
 import { same } from "./collation.js";
 import { COMMIT_WEIGHT, pagesOf, storedAs } from "./copy.js";
+import { lockAfterAcceptance, reviewRights, scopeOf } from "./rights.js";
 import type { Header, LocalStore, Update } from "./store.js";
 import { inTime } from "./waiting.js";
 
 const CONNECT_MILLIS = 8_000;
 const RETRY_MILLIS = 1_000;
 const LONGEST_RETRY_MILLIS = 16_000;
+
+/** How often a copy that was narrowed asks whether its user may read more again. */
+const REVIEW_MILLIS = 30_000;
 
 export interface Replica {
   url: string;
@@ -19,7 +23,7 @@ export interface Replica {
 
 interface Commit {
   from?: string;
-  checkpoint: string;
+  checkpoint?: string;
   isWhole: boolean;
   lines: string[];
   synced: Required<Header>["synced"];
@@ -40,7 +44,7 @@ export class Follower {
     this.preferred = replicas[0];
   }
 
-  /** Returns if no replica takes the token, so that a tab with a newer one can take over. */
+  /** Returns if no replica takes the token, or this tab cannot store anything, so that another tab can take over. */
   async run(signal: AbortSignal) {
     for (let hasFailed = false; !signal.aborted;) {
       const failures: unknown[] = [];
@@ -65,7 +69,7 @@ export class Follower {
         // A refusal says more than the silence of the replicas that are out of reach.
         const refusal = failures.find((failure) => !(failure instanceof NoAnswer));
         this.store.report("sync", refusal ?? failures[0]);
-        if (this.store.header.lockedBy) return;
+        if (this.store.header.lockedBy || (refusal instanceof NotStored && !refusal.isFull)) return;
         // Calling a replica that is out of range costs it nothing, but a sync that cannot be stored costs it a read.
         await pause((refusal ? this.#retryMillis : RETRY_MILLIS) * (0.5 + Math.random()), signal);
         if (refusal) this.#retryMillis = Math.min(2 * this.#retryMillis, LONGEST_RETRY_MILLIS);
@@ -83,14 +87,24 @@ export class Follower {
         .catch((error: unknown) => store.report("sync", error));
   }
 
-  /** Returns if a tab has changed the scope or the checkpoint. */
+  /** Returns if the scope or the checkpoint has changed, or the scope may have. */
   async #follow(replica: Replica, signal: AbortSignal, onAnswer: () => void) {
     await this.store.refresh();
-    const scope = this.store.header.wantedScope;
+    if (this.store.header.lockedBy || this.store.header.readable) await reviewRights(replica, this.store, signal);
+    const reviewAtMillis = performance.now() + REVIEW_MILLIS;
+    const scope = scopeOf(this.store.header);
     let from = this.store.header.checkpoint;
+    if (!scope.length) {
+      await this.#empty(replica);
+      throw new Refused(403, "The user may no longer read any of the tablet's scope.");
+    }
     const token = await this.access.token();
     const options = { scope, checkpoint: from, live: true, tags: true, timeout: "2s", signal };
-    const answer = await openSync(replica.http, options);
+    const answer = await openSync(replica.http, options).catch(async (failure: unknown) => {
+      if (isRefusal(failure, 403)) await reviewRights(replica, this.store, signal);
+      if (same(scopeOf(this.store.header), scope)) throw failure;
+    });
+    if (!answer) return;
     onAnswer();
     await this.access.forgetTokensBefore(token);
     let lines: string[] = [];
@@ -105,16 +119,25 @@ export class Follower {
         if (!(await this.store.change(() => this.#storing({ from, checkpoint, isWhole, lines, synced })))) return;
         [from, lines, isWhole] = [checkpoint, [], false];
         this.#retryMillis = RETRY_MILLIS;
+        void this.access.noticeRotation();
+        if (this.store.header.readable && performance.now() > reviewAtMillis) return;
       } else {
         lines.push(storedAs(line, text));
       }
     }
   }
 
+  async #empty({ url }: Replica) {
+    const from = this.store.header.checkpoint;
+    const synced = { scope: [], url, state: "offline" as const, atMillis: Date.now() };
+    if (this.store.header.synced?.scope.length)
+      await this.store.change(() => this.#storing({ from, isWhole: true, lines: [], synced }));
+  }
+
   /** Nothing, unless the copy is still at `from` and that scope is still wanted. */
   async #storing({ from, checkpoint, isWhole, lines, synced }: Commit): Promise<Update | undefined> {
     const { header, copy, vault } = this.store;
-    if (header.checkpoint !== from || !same(header.wantedScope, synced.scope)) return undefined;
+    if (header.checkpoint !== from || !same(scopeOf(header), synced.scope)) return undefined;
     const base = isWhole ? [] : lines.length ? copy.compacted(header.pages) : undefined;
     const all = base?.concat(lines) ?? lines;
     const sealed = await Promise.all(pagesOf(all).map((page) => vault.sealText(page)));
@@ -125,7 +148,7 @@ export class Follower {
       end: start + sealed.length,
       weight: (base ? 0 : header.pages.weight) + (all.length && all.length + COMMIT_WEIGHT),
     };
-    const lockedBy = header.lockedBy === synced.url || synced.state === "current" ? undefined : header.lockedBy;
+    const lockedBy = lockAfterAcceptance(header, synced.url, synced.state);
     return {
       header: { checkpoint, synced, pages, lockedBy, copyNumber: header.copyNumber + (isWhole ? 1 : 0) },
       async work(tx) {

@@ -9,7 +9,8 @@ import { Database } from "./database.js";
 import type { Edit } from "./edit.js";
 import { harmlessBlob } from "./file.js";
 import { Follower, type Replica } from "./follower.js";
-import { describe, finished, requeued, stateOf } from "./queue.js";
+import { whileLeading } from "./leading.js";
+import { describe, discarded, requeued, stateOf } from "./queue.js";
 import { Sender, Sending } from "./sender.js";
 import { exclusively, LocalStore } from "./store.js";
 import { Tab } from "./tab.js";
@@ -27,9 +28,10 @@ export class Offline {
   readonly #closing = new AbortController();
   readonly #running: Promise<unknown>;
 
-  private constructor(name: string, store: LocalStore, access: Access, replicas: Replica[]) {
+  private constructor(name: string, store: LocalStore, access: Access, replicas: Replica[], gone: AbortSignal) {
     this.#store = store;
-    this.#tab = new Tab(store, replicas, this.#closing.signal);
+    gone.addEventListener("abort", () => this.#closing.abort());
+    this.#tab = new Tab(store, access, replicas, this.#closing.signal);
     this.#running = this.#run(name, access, replicas);
     // Otherwise a browser that is short of room may delete the queue.
     navigator.storage?.persist?.().catch(() => {});
@@ -57,7 +59,7 @@ export class Offline {
         url,
         http: connect({ ...connection, url, token: () => access.token() }),
       }));
-      return new Offline(name, opened, access, replicas);
+      return new Offline(name, opened, access, replicas, database.gone);
     } catch (error) {
       (store ?? database).close();
       throw error;
@@ -111,7 +113,7 @@ export class Offline {
 
   /** Drops an edit from the queue. If a replica has saved it, it may still arrive. It returns as `release` does. */
   async discard(edit: QueuedEdit): Promise<boolean> {
-    const isDropped = await this.#decide(edit, finished);
+    const isDropped = await this.#decide(edit, discarded);
     await this.#store.locked(() => this.#store.files.trimTo());
     return isDropped;
   }
@@ -131,12 +133,11 @@ export class Offline {
     this.#store.close();
   }
 
-  /** One tab works for all, and the next takes over when it closes. */
   async #run(name: string, access: Access, replicas: Replica[]) {
     const closing = this.#closing.signal;
-    const lead = async () => {
+    const lead = async (leading: AbortSignal) => {
       const yielding = new AbortController();
-      const signal = AbortSignal.any([closing, yielding.signal]);
+      const signal = AbortSignal.any([leading, yielding.signal]);
       const follower = new Follower(this.#store, access, replicas);
       const sending = new Sending();
       const senders = replicas.map((replica) => new Sender(this.#store, follower, replica, sending, signal).run());
@@ -144,9 +145,9 @@ export class Offline {
       await Promise.all(senders);
     };
     while (!closing.aborted) {
-      await navigator.locks
-        .request(`${name}/leading`, { signal: closing }, lead)
-        .catch((failure: unknown) => closing.aborted || this.#store.report("sync", failure));
+      await whileLeading(name, closing, lead).catch(
+        (failure: unknown) => closing.aborted || this.#store.report("sync", failure),
+      );
       await pause(LOCKED_RETRY_MILLIS, closing);
     }
   }

@@ -31,3 +31,26 @@ function spansIn(scope: readonly string[], collection: string): IdSpan[] {
     .filter((range) => range.startsWith(`${collection}/`))
     .map((range) => spanOfPrefix(...(range.slice(collection.length + 1).split("..") as [string, string?])));
 }
+
+/** A range that is allowed whole keeps its text. */
+export const intersection = (wanted: readonly string[], allowed: readonly string[]): string[] =>
+  wanted.flatMap((range) => {
+    const parts = allowed.flatMap((other) => commonTo(range, other) ?? []);
+    return parts.includes(range) ? [range] : parts;
+  });
+
+function commonTo(range: string, other: string): string | undefined {
+  if (range === "*" || other === "*") return range === "*" ? other : range;
+  const [one, two] = [endsOf(range), endsOf(other)];
+  if (one.collection !== two.collection) return undefined;
+  const first = compare(one.span[0], two.span[0]) >= 0 ? one : two;
+  const last = compare(one.span[1], two.span[1]) <= 0 ? one : two;
+  if (compare(first.span[0], last.span[1]) > 0) return undefined;
+  return first === last ? first.range : `${one.collection}/${first.first}..${last.last}`;
+}
+
+function endsOf(range: string) {
+  const collection = range.split("/")[0]!;
+  const [first = "", last = first] = range.slice(collection.length + 1).split("..");
+  return { range, collection, first, last, span: spanOfPrefix(first, last) };
+}

@@ -31,7 +31,7 @@ export class FileShelf {
 
   async read(hash: string): Promise<ArrayBuffer | undefined> {
     const name = await this.vault.disguise(hash);
-    const row = await this.database.read().objectStore("files").get(name);
+    const row = await (await this.database.read()).objectStore("files").get(name);
     return row && this.vault.open(await row.sealed.arrayBuffer());
   }
 
@@ -53,7 +53,7 @@ export class FileShelf {
   /** Drops the files that were used longest ago, and returns whether there were any. While no tab changes the queue. */
   async trimTo(bytes = this.budgetBytes): Promise<boolean> {
     const unsent = new Set(await Promise.all(this.unsent().map((hash) => this.vault.disguise(hash))));
-    const dropped = (await this.database.read().objectStore("files").getAll())
+    const dropped = (await (await this.database.read()).objectStore("files").getAll())
       .filter(({ name }) => !unsent.has(name))
       .sort((one, other) => other.usedAtMillis - one.usedAtMillis)
       .filter(({ sealed }) => (bytes -= sealed.size) < 0);

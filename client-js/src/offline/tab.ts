@@ -1,9 +1,10 @@
 // What the collections of one tab share.
 
-import { Locked, NoAnswer, Refused } from "../errors.js";
+import { isRefusal, Locked, NoAnswer, Refused } from "../errors.js";
 import { FileField } from "../files.js";
 import { ticketUrls } from "../http.js";
 import type { FileReference, Tag } from "../types.js";
+import type { Access } from "./access.js";
 import { type Intent, writeOf } from "./changes.js";
 import { same } from "./collation.js";
 import { type RecordKey, textOf } from "./edit.js";
@@ -30,6 +31,7 @@ export class Tab {
 
   constructor(
     readonly store: LocalStore,
+    private readonly access: Access,
     private readonly replicas: Replica[],
     private readonly closing: AbortSignal,
   ) {}
@@ -72,8 +74,8 @@ export class Tab {
     }
   }
 
-  /** From the tablet if it has those bytes, and otherwise from a replica, whose field may have changed since. */
-  async file(hash: string, path: RecordKey & { field: string }, tag?: Tag): Promise<BlobPart | undefined> {
+  /** From the tablet if it has those bytes, and otherwise from a replica whose field has that very file. */
+  async file(hash: string, path: RecordKey & { field: string }, tag?: Tag): Promise<BlobPart> {
     const { store } = this;
     // The file is worth having even if it cannot be kept.
     const ignore = () => {};
@@ -82,10 +84,10 @@ export class Tab {
       await store.files.noteUse(hash).catch(ignore);
       return kept;
     }
-    const content = await this.#download(path, tag);
-    const blob = await content?.blob();
-    if (content && blob && blob.size <= Math.min(MAX_FILE_BYTES, store.files.budgetBytes)) {
-      const work = await store.files.storing(content.etag.replaceAll('"', ""), await blob.arrayBuffer());
+    const content = await this.#download(hash, path, tag);
+    const blob = await content.blob();
+    if (blob.size <= Math.min(MAX_FILE_BYTES, store.files.budgetBytes)) {
+      const work = await store.files.storing(hash, await blob.arrayBuffer());
       await store.change(() => ({ work, takesRoom: true, isRelaxed: true })).catch(ignore);
       await store.locked(() => store.files.trimTo()).catch(ignore);
     }
@@ -93,7 +95,7 @@ export class Tab {
   }
 
   async #refresh() {
-    await this.store.refresh();
+    await Promise.all([this.store.refresh(), this.access.noticeRotation()]);
     this.requireUnlocked();
   }
 
@@ -104,18 +106,20 @@ export class Tab {
     return given ? { exists: true, record: given } : versionOf(key.id);
   }
 
-  async #download(path: RecordKey & { field: string }, tag?: Tag) {
+  async #download(hash: string, path: RecordKey & { field: string }, tag?: Tag) {
     const isFollowed = ({ url }: Replica) => Number(url === this.store.header.synced?.url);
-    let failure: unknown;
+    let failure: Error | undefined;
     for (const { url, http } of this.replicas.toSorted((one, other) => isFollowed(other) - isFollowed(one))) {
       try {
         const file = new FileField(http, ticketUrls(http, url), path);
-        return await inTime(DOWNLOAD_MILLIS, this.closing, (signal) => file.get({ tag, signal }));
+        const ifMatch = `"${hash}"`;
+        const content = await inTime(DOWNLOAD_MILLIS, this.closing, (signal) => file.get({ tag, ifMatch, signal }));
+        if (content) return content;
       } catch (error) {
         if (!(error instanceof NoAnswer || error instanceof Refused)) throw error;
-        failure ??= error;
+        if (!isRefusal(error, 412)) failure ??= error;
       }
     }
-    throw failure;
+    throw failure ?? new Refused(503, "No replica in reach has this version of the record's file.");
   }
 }

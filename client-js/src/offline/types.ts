@@ -64,13 +64,27 @@ export type Change = { field: string } & (
   | { op: "add" | "pull"; elements: unknown[] }
 );
 
-/** Names the values that one version of a record shows, so that an edit can replace those and no others. */
-export interface Basis {
-  tags: Tag[];
+/** The writes whose values one field shows. */
+export interface Names {
+  /** Each with the number of increments in its running total, or null if the sync did not say. */
+  tags: [Tag, number | null][];
   /** The tablet's own edits, by sequence, since they may have no tags yet. */
   edits: number[];
-  /** Tags whose values in a field are to stay. */
-  spared: [field: string, tags: Tag[]][];
+  /** Those whose values it shows as conflicts. */
+  rivals: Tag[];
+}
+
+/** Names the values that one version of a record shows, so that an edit can replace those and no others. */
+export interface Basis {
+  /** Every write that has a value in the copy's record. */
+  tags: Tag[];
+  /** The tablet's own edits that may keep the record in existence without any value. */
+  claims: number[];
+  lastEdit?: number;
+  /** The writes that came after one of those edits was made, and whose values it may hide. */
+  hidden: Tag[];
+  /** For the fields that do not simply show whatever `tags` wrote in them. */
+  fields: [field: string, names: Names][];
 }
 
 /** A record with the tablet's own edits. */
