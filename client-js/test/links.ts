@@ -14,6 +14,10 @@ abstract class Link {
     return `127.0.0.1:${(this.server.address() as AddressInfo).port}`;
   }
 
+  get near() {
+    return this.target;
+  }
+
   async open(target?: Replica) {
     this.target = target;
     this.server.on("connection", (socket) => this.#sockets.add(socket.on("close", () => this.#sockets.delete(socket))));
@@ -45,6 +49,10 @@ const isWrite = ({ method, url }: IncomingMessage) => method === "PUT" || (metho
 export class Wifi extends Link {
   /** How many writes have reached a replica. */
   writes = 0;
+  /** As a proxy would, it refuses a larger body by itself. */
+  mostBytes = Infinity;
+  /** Is told each write that reaches a replica, and each question about deliveries with its answer. */
+  overhear?: (url: string, text: string, isAnswer: boolean) => void;
   #loss?: { what: "request" | "answer"; done: () => void; fromWrite: number };
 
   protected readonly server = createServer((asked, answer) => {
@@ -55,17 +63,28 @@ export class Wifi extends Link {
       loss!.done();
     };
     if (!this.target) return answer.destroy();
+    if (Number(asked.headers["content-length"]) > this.mostBytes) return answer.writeHead(413).end();
     if (loss?.what === "request") return lose();
     if (isWrite(asked)) this.writes++;
     const { method, headers } = asked;
     const passed = request(`http://${this.target.http}${asked.url}`, { method, headers, agent: false }, (given) => {
       if (loss) return lose();
+      if (asked.url === "/v1/deliveries") this.#listenTo(given, asked.url, true);
       answer.writeHead(given.statusCode!, given.headers).flushHeaders();
       given.on("error", () => answer.destroy()).pipe(answer);
     });
+    if (isWrite(asked) || asked.url === "/v1/deliveries") this.#listenTo(asked, asked.url!, false);
     answer.on("close", () => passed.destroy());
     asked.pipe(passed.on("error", () => answer.destroy()));
   });
+
+  #listenTo(message: IncomingMessage, url: string, isAnswer: boolean) {
+    if (!this.overhear) return;
+    let text = "";
+    message
+      .on("data", (bytes: Buffer) => (text += String(bytes)))
+      .on("end", () => this.overhear?.(url, text, isAnswer));
+  }
 
   /** The tablet goes out of range during its next write, after any that it is to make first. It resolves then. */
   loseNext(what: "request" | "answer", writesFirst = 0): Promise<void> {

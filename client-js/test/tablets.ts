@@ -31,6 +31,12 @@ after(() => browser?.close());
 /** For a test that hangs to end, and for nothing else. */
 export const patiently = { skip, timeout: 180_000 };
 
+async function profileFor(t: TestContext) {
+  const profile = await browser!.newContext();
+  t.after(() => profile.close());
+  return profile;
+}
+
 export class Railway {
   readonly depot = new Replica("depot-1");
   readonly train = new Replica("train-1");
@@ -68,9 +74,12 @@ export class Railway {
     const name = `jobs-${randomUUID().slice(0, 8)}`;
     await this.depot.client.users.put(name, { write: [name], read: ["notices"] });
     const { id, token } = await this.issueToken(name);
-    const profile = await browser!.newContext();
-    t.after(() => profile.close());
-    return new Tablet(profile, await new Wifi().open(near), name, id, token);
+    return new Tablet(await profileFor(t), await new Wifi().open(near), name, id, token);
+  }
+
+  /** Of the same user. */
+  async secondTabletFor(t: TestContext, { name, tokenId, token }: Tablet): Promise<Tablet> {
+    return new Tablet(await profileFor(t), await new Wifi().open(this.train), name, tokenId, token);
   }
 
   /** That the train knows of. */
@@ -83,6 +92,7 @@ export class Railway {
 
 export interface Opening extends Partial<Omit<Client.OfflineOptions, "key">> {
   token?: string;
+  collection?: string;
   /** Each byte of the key. */
   keyByte?: number;
 }
