@@ -28,6 +28,8 @@ The price is a delay in place of a duplicate. An edit whose answer was lost stay
 
 ## What the user saw
 
+This section describes release 0.5.0. [Names by field](tablet-names.md) has replaced that design.
+
 A record's `tags` do not say which field each is in. That is enough, because `replaces` acts only on the fields that a line touches, and a field that must spare a tag gets a line of its own.
 
 The hard case is the tablet's own overlay. It shows "fixed" from the queue while the copy has meanwhile gained somebody's "unsafe". The record's tags now include that write, and the user's next edit would replace it unseen. Our first rule spared every tag that was newer than the overlaid edit. That also spared the tablet's own earlier edits, whose tags it learns late, and a delete would then have left the record standing. So a tag is spared only where the hidden *value* differs both from what the edit saw and from what it set. That was not enough: in one run of twelve the hidden value was the tablet's own *next* edit, and a delete then spared the put that had made the record. Tags that the tablet knows to be its own are now never spared as hidden. One limit remains. Since a tag does not name its field, a delete that spares a hidden value also leaves whatever else others wrote to the record after the overlaid edit was made.

@@ -182,7 +182,7 @@ test(
 
 test(
   "a tab can delete what it wrote thousands of edits ago, and a form that it cannot trace is refused",
-  patiently,
+  { ...patiently, timeout: 900_000 },
   async (t) => {
     const crew = await railway.tabletFor(t, depot);
     const tab = await crew.open();

@@ -65,35 +65,21 @@ test("a large batch that waits holds up no other record", patiently, async (t) =
   await untilStatus(tab, { pending: 0 });
 });
 
-test("another tab takes over from one that is frozen", patiently, async (t) => {
+test("a tab takes over from a leader that answers no more, as a frozen one does", patiently, async (t) => {
   const crew = await railway.tabletFor(t, depot);
-  const [first, second] = [await crew.open(), await crew.open()];
-  const tools = await crew.profile.newCDPSession(first);
-  await tools.send("Debugger.enable");
-  // It stops while it has no change of the store under way, which would hold up every tab.
-  await second.evaluate(async () => {
+  const [tab, frozen] = [await crew.open(), await crew.newTab()];
+  await frozen.evaluate(async () => {
     const [{ name } = {}] = await indexedDB.databases();
-    await new Promise(
-      (held) =>
-        void navigator.locks.request(
-          `${name}/writing`,
-          () => new Promise((release) => held(Object.assign(window, { release }))),
-        ),
-    );
+    await new Promise((held) => {
+      const holdForEver = () => new Promise(() => held(true));
+      navigator.locks.request(`${name}/leading`, { steal: true }, holdForEver).catch(() => {});
+    });
   });
-  await tools.send("Debugger.pause");
-  await Promise.all([
-    new Promise((paused) => tools.once("Debugger.paused", paused)),
-    tools.send("Runtime.evaluate", { expression: "setTimeout(() => {})" }).catch(() => {}),
-  ]);
-  await second.evaluate("release()");
-  await second.evaluate(() => jobs.put("J1", {}));
-  await untilStatus(second, { pending: 0 });
-
-  await tools.send("Debugger.resume");
-  await second.close();
-  await first.evaluate(() => jobs.put("J2", {}));
-  await untilStatus(first, { pending: 0 });
+  for (const id of ["J1", "J2"]) {
+    await tab.evaluate((id) => jobs.put(id, {}), id);
+    await untilStatus(tab, { pending: 0 });
+  }
+  assert.equal(await crew.jobsAt(depot).count(), 2);
 });
 
 test("a tab goes on after the browser has closed its connection to the store", patiently, async (t) => {

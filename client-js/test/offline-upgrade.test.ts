@@ -85,6 +85,7 @@ test("a replica that answers as release 0.5.0 gets only lines that it understand
   const crew = await railway.tabletFor(t, depot);
   const office = crew.jobsAt(depot);
   await crew.profile.addInitScript(`
+    Response.prototype.json = function () { return this.text().then(JSON.parse); };
     const { parse } = JSON, added = ["takes_replaces_in", "shown", "given_up", "tags_in"];
     JSON.parse = (text) => parse(text, (name, value) =>
       added.includes(name) ? undefined : value?.fate === "saved" ? { ...value, tags: ["an entry's", ...value.tags] } : value);`);

@@ -22,6 +22,8 @@ Entries are extra edits in the request's commit, and the idempotency record kept
 | Give a run a stride. | The record's layout is on the wire, and a depot of 0.5.0 could not read it. |
 | Keep the places in the record's text (chosen). | It costs 2 bytes if every line has an entry, and at most 1.7 KB for 10,000 mixed lines. No format changes. |
 
+A replica of 0.5.0 still lists the entries. So a tablet takes no list of the wrong length, and repeats the request, whose answer has the right tags. The test is in `offline-upgrade.test.ts`.
+
 ## What is left
 
 If a key of 0.5.0 is asked about after the log has dropped its writes, its fate is `unknown`. The retry of such a batch gets 500 if only some of its lines had entries.
