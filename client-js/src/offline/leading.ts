@@ -12,10 +12,12 @@ export async function whileLeading(name: string, closing: AbortSignal, work: (si
   const [waiting, leading] = [new AbortController(), new AbortController()];
   let missedCalls = 0;
   let working: Promise<void> | undefined;
-  // A browser slows a hidden tab's timers but not its messages, so the leader answers and does not announce itself.
+  // A hidden tab's repeating timers are slowed, so the leader answers and does not announce itself. It answers from a
+  // timer, since a frozen tab may still be given messages.
+  const answer = () => leading.signal.aborted || tabs.postMessage("here");
   tabs.onmessage = ({ data }) => {
     if (data === "here") missedCalls = 0;
-    else if (working) tabs.postMessage("here");
+    else if (working) setTimeout(answer);
   };
   const lead = () => (working ??= work(AbortSignal.any([closing, leading.signal])));
   const hold = (options: LockOptions) =>
