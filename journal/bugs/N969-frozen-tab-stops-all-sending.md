@@ -14,7 +14,7 @@ The leading tab kept its lock until it closed.
 
 ## Mend
 
-Waiting tabs call the roll every two seconds, and take the lock after three missed calls. Two leaders for a moment do no harm, since each request is stored before it is sent and has a key. Freezing a page under the test's driver is unreliable, so the test holds the lock from a page that does not answer. The test is in `offline-turns.test.ts`.
+Waiting tabs call the roll every two seconds, and take the lock after three missed calls. Two leaders for a moment do no harm, since each request is stored before it is sent and has a key. Our first version failed, because Chromium gives a frozen tab its messages. That tab answered the roll, and began a read that blocked every write for a minute. Both now start from a timer. Freezing a page under the test's driver is unreliable, so the test holds the lock from a page that does not answer. The test is in `offline-turns.test.ts`.
 
 ## What is left
 
