@@ -103,11 +103,11 @@ test("an edit may carry a photo that was replaced meanwhile, or that is yet to b
   await tab.evaluate(async () => {
     await jobs.put("J1", { ...(await jobs.get("J1"))!.body, status: "unsafe" });
     await jobs.file("J2", "photo").put(new Uint8Array(1 << 20));
-    await jobs.put("J3", (await jobs.get("J2"))!.body);
+    await jobs.put("J3", { evidence: [(await jobs.get("J2"))!.body] });
   });
   const { file } = await office.file("J1", "photo").put(new Blob(["second"]));
   crew.wifi.leadTo(depot);
   await untilQueue(tab);
   assert.deepEqual((await office.get("J1"))!.body, { photo: file, status: "unsafe" });
-  assert.deepEqual((await office.get("J3"))!.body, (await office.get("J2"))!.body);
+  assert.deepEqual((await office.get("J3"))!.body, { evidence: [(await office.get("J2"))!.body] });
 });

@@ -95,6 +95,7 @@ function everyCall(replica: Tideline): Promise<unknown>[] {
     notes.put("1", {}, { ...write, merge: "latest", resolves: [], replaces: [], ifMatch: "e", idempotencyKey: "k" }),
     notes.delete("1", { idempotencyKey: "k2", keyCreated: new Date() }),
     replica.batch([{ op: "patch", collection: "notes", id: "1", nulls: [], merge: "keep", if_none_match: "*" }]),
+    replica.batch([{ op: "delete", collection: "notes", id: "1", replaces: [], replaces_in: {}, if_shown: true }]),
     notes.history("1", read).next(),
     notes.eraseHistory("1", keyed("erase")),
     notes.rules(read),

@@ -35,7 +35,8 @@ class OpenApiOptionsTest {
             "each edit has its own rule", "writeBatch \\?merge",
             "these are for people and monitors", "get(Metrics|Health|OpenApi|Page)",
             "only a browser needs tickets", "issueTicket|.* \\?ticket",
-            "only a tablet keeps a queue", "checkDeliveries( .*)?|.* Tideline-Key-Mark",
+            "only a tablet keeps a queue",
+                    "checkDeliveries( .*)?|.* Tideline-Key-Mark|writeBatch (replaces_in|if_shown)",
             "the client pages by itself", "(listConflicts|getHistory) \\?after");
 
     private final JsonNode api;
