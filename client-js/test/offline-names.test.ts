@@ -82,27 +82,31 @@ test("a delete takes all the tablet's additions, and what a discarded edit had h
   assert.equal(await office.count(), 0);
 });
 
-test(
-  "one edit is one line for a collection's rules, and a batch's pull takes its own addition",
-  patiently,
-  async (t) => {
-    const crew = await railway.tabletFor(t, depot);
-    const office = crew.jobsAt(depot);
-    await office.putRules({ schema: { required: ["status", "bolts"] } });
-    const tab = await crew.open();
-    await tab.evaluate(async () => {
-      const where = { collection: jobs.name, id: "J1" };
-      await jobs.apply("J1", { $set: { status: "open" }, $inc: { bolts: 1 } });
-      await tablet.batch([
-        { ...where, op: "patch", body: { parts: ["nut", "pad"] } },
-        { ...where, op: "update", body: { $addToSet: { parts: "shim" } } },
-        { ...where, op: "update", body: { $pull: { parts: { $in: ["nut", "shim"] } } } },
-      ]);
-    });
-    await untilStatus(tab, { pending: 0 });
-    assert.deepEqual((await office.get("J1"))?.body, { status: "open", bolts: 1, parts: ["pad"] });
-  },
-);
+test("a batch's pull takes what the batch itself has set or added", patiently, async (t) => {
+  const crew = await railway.tabletFor(t, depot);
+  const office = crew.jobsAt(depot);
+  const tab = await crew.open();
+  await tab.evaluate(async () => {
+    const where = { collection: jobs.name, id: "J1" };
+    await tablet.batch([
+      { ...where, op: "patch", body: { parts: ["nut", "pad"] } },
+      { ...where, op: "update", body: { $addToSet: { parts: "shim" } } },
+      { ...where, op: "update", body: { $pull: { parts: { $in: ["nut", "shim"] } } } },
+    ]);
+  });
+  await untilStatus(tab, { pending: 0 });
+  assert.deepEqual((await office.get("J1"))?.body, { parts: ["pad"] });
+});
+
+test("one edit is one line, which an append-only collection takes", patiently, async (t) => {
+  const crew = await railway.tabletFor(t, depot);
+  const office = crew.jobsAt(depot);
+  await office.putRules({ append_only: true });
+  const tab = await crew.open();
+  await tab.evaluate(() => jobs.apply("J1", { $set: { status: "open" }, $inc: { bolts: 1 } }));
+  await untilStatus(tab, { pending: 0 });
+  assert.deepEqual((await office.get("J1"))?.body, { status: "open", bolts: 1 });
+});
 
 test("a removal waits for a replica that shows its value, also after a resync", patiently, async (t) => {
   const crew = await railway.tabletFor(t, depot);

@@ -111,3 +111,24 @@ test("an edit may carry a photo that was replaced meanwhile, or that is yet to b
   assert.deepEqual((await office.get("J1"))!.body, { photo: file, status: "unsafe" });
   assert.deepEqual((await office.get("J3"))!.body, { evidence: [(await office.get("J2"))!.body] });
 });
+
+test("a delete takes the photo that a refused put before it had kept", patiently, async (t) => {
+  const crew = await railway.tabletFor(t, depot);
+  await crew
+    .jobsAt(depot)
+    .file("J1", "photo")
+    .put(new Blob(["rust"]));
+  await depot.client.users.put(crew.name, { read: [crew.name] });
+  const tab = await crew.open();
+  await tab.evaluate(async () => {
+    await jobs.put("J1", { ...(await jobs.get("J1"))!.body, status: "unsafe" });
+    await jobs.delete("J1");
+  });
+  await untilQueue(tab, "refused", "refused");
+  await depot.client.users.put(crew.name, { write: [crew.name] });
+  await tab.evaluate(async () => {
+    for (const edit of await tablet.queue()) await tablet.release(edit);
+  });
+  await untilQueue(tab);
+  assert.equal(await crew.jobsAt(depot).get("J1"), undefined);
+});

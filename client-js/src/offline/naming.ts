@@ -74,8 +74,10 @@ export class Naming {
   }
 }
 
-const replacesValuesIn = (field: string | undefined, { op, changes }: Write) =>
-  op !== "patch" || changes.some((change) => change.field === field && isPlain(change));
+const replacesValuesIn = (field: string | undefined, { op, changes, keptFiles = [] }: Write) =>
+  op !== "patch" ||
+  keptFiles.some((kept) => kept === field) ||
+  changes.some((change) => change.field === field && isPlain(change));
 
 const countOf = (tag: Tag, { increments = [] }: Write, field?: string) =>
   increments.some((each) => each[0] === field && each[1] === tag) ? ONE_MORE : 0;
