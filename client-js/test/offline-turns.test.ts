@@ -68,15 +68,16 @@ test("a large batch that waits holds up no other record", patiently, async (t) =
 test("a tab takes over from a leader that answers no more, as a frozen one does", patiently, async (t) => {
   const crew = await railway.tabletFor(t, depot);
   const [tab, frozen] = [await crew.open(), await crew.newTab()];
-  await frozen.evaluate(async () => {
-    const [{ name } = {}] = await indexedDB.databases();
-    await new Promise((held) => {
-      const holdForEver = () => new Promise(() => held(true));
-      navigator.locks.request(`${name}/leading`, { steal: true }, holdForEver).catch(() => {});
+  for (const reloads of [false, true]) {
+    await frozen.evaluate(async () => {
+      const [{ name } = {}] = await indexedDB.databases();
+      await new Promise((held) => {
+        const holdForEver = () => new Promise(() => held(true));
+        navigator.locks.request(`${name}/leading`, { steal: true }, holdForEver).catch(() => {});
+      });
     });
-  });
-  for (const id of ["J1", "J2"]) {
-    await tab.evaluate((id) => jobs.put(id, {}), id);
+    if (reloads) await crew.open(tab);
+    await tab.evaluate((id) => jobs.put(id, {}), `J-${reloads}`);
     await untilStatus(tab, { pending: 0 });
   }
   assert.equal(await crew.jobsAt(depot).count(), 2);
