@@ -108,6 +108,24 @@ public final class Tideline implements AutoCloseable {
         return reads.read(Target.of("me"), Me.class);
     }
 
+    /** The part of what the token may read that this replica holds. A replica before 0.5.1 does not say, and counts as full. */
+    public List<String> heldRanges() {
+        record Held(@Nullable List<String> held) {}
+        return Objects.requireNonNullElse(
+                reads.read(Target.of("me"), Held.class).held(), List.of("*"));
+    }
+
+    /** For each of up to 32 files, whether this replica or a depot in its reach has the bytes. */
+    public List<Boolean> keepsFiles(List<FileReference> files) {
+        record Place(boolean here, @JsonProperty("on_depot") boolean onDepot) {}
+        record Places(@JsonProperty(required = true) List<Place> files) {}
+        Http.Answer answer =
+                http.send("POST", Target.of("deliveries"), Wait.NONE, Json.of(Map.of("files", files)), null);
+        return http.parse(answer, Places.class).files().stream()
+                .map(place -> place.here() || place.onDepot())
+                .toList();
+    }
+
     /** A collection whose records Jackson maps to {@code type}. {@link Json} takes any record. */
     public <T> Records<T> records(String collection, Class<T> type) {
         return new Records<>(this, reads, collection, type, mistyped -> {

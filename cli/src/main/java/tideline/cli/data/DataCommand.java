@@ -50,6 +50,10 @@ abstract class DataCommand implements Callable<Integer> {
         return false;
     }
 
+    final Tideline connectTo(String url) throws IOException {
+        return Tideline.connect(replica.endpointAt(url));
+    }
+
     @Override
     public final Integer call() throws InterruptedException {
         return attempt().code;

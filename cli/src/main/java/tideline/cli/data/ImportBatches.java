@@ -80,6 +80,7 @@ final class ImportBatches {
     record Progress(long saved, long maybeSaved) {}
 
     private final Tideline replica;
+    private final ImportedFiles files;
     private final List<Edit> edits = new ArrayList<>();
 
     /** The batch, if it is of salvaged lines, and the collection, id and name of each of their fields. */
@@ -99,7 +100,8 @@ final class ImportBatches {
     private long writes;
     private long heldAlready;
 
-    ImportBatches(Tideline replica, long skipped) {
+    ImportBatches(Tideline replica, ImportedFiles files, long skipped) {
+        this.files = files;
         this.replica = replica;
         progress = new Progress(skipped, skipped);
     }
@@ -122,8 +124,8 @@ final class ImportBatches {
         return heldAlready;
     }
 
-    void add(Origin origin, Edit edit) {
-        List<Edit> parts = edit.split();
+    /** @param parts the writes of one line or record */
+    void add(Origin origin, List<Edit> parts) {
         long[] partBytes = parts.stream().mapToLong(ImportBatches::lineBytes).toArray();
         // Before the first part, so that a record is saved at one instant if any batch can hold it.
         if (!salvaged.isEmpty() || batchBytes + LongStream.of(partBytes).sum() > usualBatchBytes) {
@@ -210,7 +212,6 @@ final class ImportBatches {
                 writes += copies;
                 heldAlready += batch.salvaged().size() - copies;
             }
-            progress = new Progress(number, number);
         } catch (Refused refused) {
             if (refused.status() != 500) {
                 progress = before;
@@ -222,7 +223,11 @@ final class ImportBatches {
                 throw new BatchRefusedException(saveUpToBlamed(refusal, batch), refused);
             }
             saveInHalves(batch, number);
+            return;
         }
+        // Before they count as saved, or an import that went on from there would pass over their files.
+        files.supply(batch.edits());
+        progress = new Progress(number, number);
     }
 
     private void saveInHalves(Batch batch, long number) {

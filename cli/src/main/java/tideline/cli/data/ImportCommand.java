@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Parameters;
 import tideline.base.text.UserText;
 import tideline.cli.data.ImportBatches.BatchRefusedException;
 import tideline.cli.data.ImportBatches.Origin;
+import tideline.cli.data.ImportCheck.UnfitRecordException;
 import tideline.cli.formats.CheckedRecords;
 import tideline.cli.formats.FormatOptions;
 import tideline.cli.formats.ImportFile;
@@ -34,6 +36,7 @@ import tideline.client.TidelineException;
             "They become new writes of this replica's, saved a few thousand at a time.",
             "Other programs' files are checked whole before anything is saved.",
             "A record over 1 MiB becomes a put and patches.",
+            "An export's record that breaks a rule is left out. The exit code is then 1, as it is if a file's bytes are missing.",
             "An export's indexes are defined again, which takes an admin token, or else skipped.",
             "What 'tideline salvage' printed takes an admin token, goes only to the replica that it came from, and replaces only what its originals did."
         })
@@ -53,6 +56,12 @@ public final class ImportCommand extends DataCommand {
     @Option(names = "--skip", paramLabel = "COUNT", description = "Go on after an import that stopped this far in.")
     private long skip;
 
+    @Option(
+            names = "--files-from",
+            paramLabel = "URL",
+            description = "The replica that made the export, to copy the files that this fleet lacks.")
+    private @Nullable String filesFrom;
+
     @Mixin
     private final PartialOption partial = new PartialOption();
 
@@ -65,12 +74,18 @@ public final class ImportCommand extends DataCommand {
     private final AtomicBoolean hasEnded = new AtomicBoolean();
     private long indexes;
     private long withConflicts;
+    private long leftOut;
     private boolean hasSalvaged;
 
     @Override
     ExitCode run(Tideline connected) throws IOException {
-        try (var input = new ImportFile(file == null || file.toString().equals("-") ? null : file, encoding)) {
-            return load(input, CheckedRecords.of(input, format), partial.applyTo(connected));
+        try (var input = new ImportFile(file == null || file.toString().equals("-") ? null : file, encoding);
+                Tideline source = filesFrom == null ? null : connectTo(filesFrom)) {
+            var check = new ImportCheck(connected);
+            var files = new ImportedFiles(connected, source == null ? null : source.allowingPartial());
+            return load(input, checkWhole(input, check), check, files, partial.applyTo(connected));
+        } catch (UnfitRecordException e) {
+            return fail(ExitCode.FAILED, e.getMessage());
         } catch (BatchRefusedException e) {
             return fail(ExitCode.ofRefusal(e.status, true), e.getMessage());
         } catch (UserText.EncodingException e) {
@@ -82,14 +97,33 @@ public final class ImportCommand extends DataCommand {
         }
     }
 
-    private ExitCode load(ImportFile input, @Nullable CheckedRecords records, Tideline replica) throws IOException {
-        var batches = new ImportBatches(replica, skip);
+    /** Null for Tideline's own lines. */
+    private @Nullable CheckedRecords checkWhole(ImportFile input, ImportCheck check) throws IOException {
+        var number = new AtomicLong();
+        return CheckedRecords.of(input, format, (place, put) -> {
+            if (number.incrementAndGet() > skip) {
+                check.requireReplaceable(place, put);
+                if (check.faultIn(put, put.split()) instanceof String fault) {
+                    throw new UnfitRecordException(place, fault);
+                }
+            }
+        });
+    }
+
+    private ExitCode load(
+            ImportFile input,
+            @Nullable CheckedRecords records,
+            ImportCheck check,
+            ImportedFiles files,
+            Tideline replica)
+            throws IOException {
+        var batches = new ImportBatches(replica, files, skip);
         String unit = records == null ? "lines" : "records";
         Runtime.getRuntime().addShutdownHook(new Thread(() -> sayWhereItStopped(batches, unit)));
         try {
             try {
                 if (records == null) {
-                    addLines(input, batches, replica);
+                    addLines(input, check, batches, replica);
                 } else {
                     addRecords(records, batches);
                 }
@@ -114,7 +148,15 @@ public final class ImportCommand extends DataCommand {
         }
         long writes = batches.writes() + indexes;
         printSaved(Map.of("writes", writes), "imported " + HumanText.count(writes) + " writes");
-        return ExitCode.DONE;
+        if (files.missing() > 0) {
+            System.err.printf(
+                    "tideline: %d files are missing. Upload them, or import again with --files-from and the replica that made the export%n",
+                    files.missing());
+        }
+        if (leftOut > 0) {
+            System.err.printf("tideline: %d records were left out%n", leftOut);
+        }
+        return files.missing() + leftOut > 0 ? ExitCode.FAILED : ExitCode.DONE;
     }
 
     /** Speaks once, after a failure or a signal such as Ctrl-C, whichever comes first. */
@@ -137,7 +179,7 @@ public final class ImportCommand extends DataCommand {
         try (var progress = ProgressMeter.ofRecords("importing", records.count())) {
             records.forEach((place, edit) -> {
                 if (++read > skip) {
-                    batches.add(new Origin(read, place), edit);
+                    batches.add(new Origin(read, place), edit.split());
                 }
                 added = read;
                 progress.advance(1);
@@ -145,14 +187,15 @@ public final class ImportCommand extends DataCommand {
         }
     }
 
-    private void addLines(ImportFile input, ImportBatches batches, Tideline replica) throws IOException {
+    private void addLines(ImportFile input, ImportCheck check, ImportBatches batches, Tideline replica)
+            throws IOException {
         long bytes = file != null && Files.isRegularFile(file) ? Files.size(file) : ProgressMeter.UNKNOWN;
         try (var lines = new BufferedReader(input.text());
                 var progress = ProgressMeter.ofBytes("importing", bytes)) {
             boolean isFirst = true;
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 if (++read > skip && !line.isBlank()) {
-                    add(line, parse(line, isFirst), batches, replica);
+                    add(line, parse(line, isFirst), check, batches, replica);
                     isFirst = false;
                 }
                 added = read;
@@ -161,7 +204,7 @@ public final class ImportCommand extends DataCommand {
         }
     }
 
-    private void add(String text, ImportLine line, ImportBatches batches, Tideline replica) {
+    private void add(String text, ImportLine line, ImportCheck check, ImportBatches batches, Tideline replica) {
         var origin = new Origin(read, "line " + read);
         Edit edit = line.edit();
         if (line.isSalvaged()) {
@@ -170,10 +213,35 @@ public final class ImportCommand extends DataCommand {
         } else if (edit.collection().equals(ImportLine.INDEXES)) {
             batches.saveThrough(read - 1);
             defineIndex(edit.id(), edit.body(), replica);
+        } else if (line.isRecord()) {
+            addRecord(origin, line, check, batches);
         } else {
             withConflicts += line.hasConflicts() ? 1 : 0;
-            batches.add(origin, edit);
+            batches.add(origin, edit.split());
         }
+    }
+
+    /** A fleet may hold a record that no write could make, and that must not keep the others from coming back. */
+    private void addRecord(Origin origin, ImportLine line, ImportCheck check, ImportBatches batches) {
+        check.requireReplaceable(origin.place(), line.edit());
+        List<Edit> parts;
+        try {
+            parts = ImportParts.of(line.edit());
+        } catch (ImportParts.TooLargeException tooLarge) {
+            leaveOut(origin, String.valueOf(tooLarge.getMessage()));
+            return;
+        }
+        if (check.faultIn(line.edit(), parts) instanceof String fault) {
+            leaveOut(origin, fault);
+        } else {
+            withConflicts += line.hasConflicts() ? 1 : 0;
+            batches.add(origin, parts);
+        }
+    }
+
+    private void leaveOut(Origin origin, String reason) {
+        leftOut++;
+        System.err.println("tideline: left out " + origin.place() + ": " + HumanText.harmless(reason));
     }
 
     /** An index is only a way to the records, so an import that may not define one goes on without it. */

@@ -12,8 +12,10 @@ import tideline.client.Tag;
 /**
  * A batch line, or a record as an export or {@code --json} prints it, which has no operation. It is read as strictly as
  * a replica reads a batch, since a condition that is misspelt would otherwise be no condition.
+ *
+ * @param isRecord whether it has nothing that only a batch line has
  */
-record ImportLine(Edit edit, boolean hasConflicts, boolean isSalvaged) {
+record ImportLine(Edit edit, boolean isRecord, boolean hasConflicts, boolean isSalvaged) {
     static final String INDEXES = "tideline-indexes";
 
     private static final List<String> OF_A_WRITE = List.of(
@@ -28,6 +30,8 @@ record ImportLine(Edit edit, boolean hasConflicts, boolean isSalvaged) {
             "if_match",
             "if_none_match",
             "salvaged");
+
+    private static final List<String> OF_BOTH = List.of("collection", "id", "body");
 
     /** These tell of the record that was read, and ask nothing of the new write. */
     private static final List<String> OF_A_RECORD =
@@ -81,6 +85,7 @@ record ImportLine(Edit edit, boolean hasConflicts, boolean isSalvaged) {
         }
         return new ImportLine(
                 edit,
+                members.keySet().stream().allMatch(name -> OF_BOTH.contains(name) || OF_A_RECORD.contains(name)),
                 members.get("conflicts") instanceof Json all && !all.members().isEmpty(),
                 isSalvaged);
     }

@@ -22,6 +22,11 @@ public final class ReplicaOptions {
         return endpoint(System.getenv());
     }
 
+    /** Another replica, for which the same flags count. */
+    Endpoint endpointAt(String otherUrl) throws IOException {
+        return access.endpoint(otherUrl, System.getenv());
+    }
+
     Endpoint endpoint(Map<String, String> environment) throws IOException {
         return access.endpoint(url, environment);
     }

@@ -38,15 +38,17 @@ public final class CheckedRecords {
     /**
      * Null if the file is of Tideline's own lines.
      *
+     * @param alsoCheck is given each record, as by {@link #forEach}, and throws if it is unfit
      * @throws IllegalArgumentException if any record cannot be imported, with its place
      */
-    public static @Nullable CheckedRecords of(ImportFile file, FormatOptions options) throws IOException {
+    public static @Nullable CheckedRecords of(
+            ImportFile file, FormatOptions options, BiConsumer<String, Edit> alsoCheck) throws IOException {
         List<String> notes = new ArrayList<>();
         if (!(options.sourceOf(file, notes) instanceof RecordSource source)) {
             return null;
         }
         var records = new CheckedRecords(source, options, notes);
-        records.check();
+        records.check(alsoCheck);
         return records;
     }
 
@@ -61,11 +63,14 @@ public final class CheckedRecords {
 
     /** Gives each record's place in the file, and its write. */
     public void forEach(BiConsumer<String, Edit> visit) throws IOException {
-        forEachWithKey(
-                (record, key) -> visit.accept(record.place(), Edit.put(key.collection(), key.id(), record.fields())));
+        forEachWithKey((record, key) -> visit.accept(record.place(), putOf(record, key)));
     }
 
-    private void check() throws IOException {
+    private static Edit putOf(SourceRecord record, Key key) {
+        return Edit.put(key.collection(), key.id(), record.fields());
+    }
+
+    private void check(BiConsumer<String, Edit> alsoCheck) throws IOException {
         var seen = new LongHashSet();
         MessageDigest hash = Checksums.sha256();
         forEachWithKey((record, key) -> {
@@ -78,6 +83,7 @@ public final class CheckedRecords {
                         "%s: an earlier record has the id '%s' too, and would be replaced. Give a field that is unique with --id-field, or use --numbered"
                                 .formatted(record.place(), key.id()));
             }
+            alsoCheck.accept(record.place(), putOf(record, key));
         });
     }
 

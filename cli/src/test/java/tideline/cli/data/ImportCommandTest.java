@@ -20,6 +20,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tideline.cli.TidelineCommand;
 
 class ImportCommandTest {
+    private static final String RIGHTS_AND_RULES = """
+            {"read":["*"],"write":["*"],"admin":true,"append_only":false,"history":false}""";
+
     @ParameterizedTest
     @CsvSource({"403, 0", "503, 1", "507, 1", "500, 5"})
     void anIndexIsSkippedOnlyIfItCouldNeverBeDefined(int status, int exitCode, @TempDir Path folder) throws Exception {
@@ -57,7 +60,11 @@ class ImportCommandTest {
         List<String> saved = new CopyOnWriteArrayList<>();
         var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", call -> {
             String batch = new String(call.getRequestBody().readAllBytes(), UTF_8);
-            if (batch.length() > 50_000) {
+            if (call.getRequestMethod().equals("GET")) {
+                call.getResponseHeaders().set("Tideline-State", "current");
+                call.sendResponseHeaders(200, 0);
+                call.getResponseBody().write(RIGHTS_AND_RULES.getBytes(UTF_8));
+            } else if (batch.length() > 50_000) {
                 call.sendResponseHeaders(413, -1);
             } else {
                 saved.addAll(Pattern.compile("A\\d+")

@@ -246,7 +246,7 @@ class CheckedRecordsTest {
     private static void assertRefused(String reason, Path file, String flags) {
         String message = assertThrows(IllegalArgumentException.class, () -> {
                     try (var input = new ImportFile(file, UTF_8)) {
-                        CheckedRecords.of(input, optionsOf(flags));
+                        CheckedRecords.of(input, optionsOf(flags), (_, _) -> {});
                     }
                 })
                 .getMessage();
@@ -256,7 +256,7 @@ class CheckedRecordsTest {
     private static List<String> read(Path file, String flags) throws IOException {
         List<String> records = new ArrayList<>();
         try (var input = new ImportFile(file, UTF_8)) {
-            CheckedRecords.of(input, optionsOf(flags))
+            CheckedRecords.of(input, optionsOf(flags), (_, _) -> {})
                     .forEach((_, edit) ->
                             records.add((edit.collection() + "/" + edit.id() + " " + edit.body()).replace('"', '\'')));
         }

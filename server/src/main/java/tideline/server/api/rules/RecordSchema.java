@@ -4,14 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tideline.base.budget.LimitExceededException;
 import tideline.record.Field;
+import tideline.server.http.Problem;
 
 /** A collection's JSON Schema. It is compiled when it is first used, so a replica without one loads none of that code. */
 public final class RecordSchema {
     private final byte[] json;
     private volatile @Nullable CompiledSchema compiled;
 
-    RecordSchema(byte[] json) {
+    public RecordSchema(byte[] json) {
         this.json = json;
     }
 
@@ -22,6 +24,17 @@ public final class RecordSchema {
     /** Throws a 400 if it is no valid schema, or is one that could never be checked. */
     void requireSound() {
         CompiledSchema.requireSound(json);
+    }
+
+    /** As below, for a caller outside a replica. A body that cannot be checked within the limits has that for its fault. */
+    public @Nullable String faultIn(List<Field> body) {
+        try {
+            return faultIn(body, new CheckTime()::requireLeft);
+        } catch (LimitExceededException exceeded) {
+            return exceeded.limit().explanation();
+        } catch (Problem problem) {
+            return problem.detail();
+        }
     }
 
     /**

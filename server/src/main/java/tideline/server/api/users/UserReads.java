@@ -77,6 +77,15 @@ public record UserReads(BlockingReplica replica, RecordReads reads, ReadSchedule
             json.writeStringField("user", caller.user());
             writeTexts("read", rights.readable().texts(), json);
             writeTexts("write", rights.writable().texts(), json);
+            writeTexts(
+                    "held",
+                    call.scope()
+                            .holdings()
+                            .held()
+                            .chosen()
+                            .intersect(rights.readable())
+                            .texts(),
+                    json);
             json.writeBooleanField("admin", rights.access() == Access.ADMIN);
             writeExpiry(rights.expiresAtMillis(), json);
         });
