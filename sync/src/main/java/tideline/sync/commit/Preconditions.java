@@ -4,19 +4,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import tideline.base.budget.Limit;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
-import tideline.record.Op;
 import tideline.record.Precondition;
 import tideline.store.api.View;
 import tideline.sync.model.WriteOutcome;
 
-/**
- * Decides which of the requests in one commit may be saved, as if they came one at a time. The store does not show
- * the edits that come earlier in the commit, but it need not: after a delete the record is gone, and after any other
- * edit it exists, with an entity tag that no client can have seen.
- */
+/** Decides which of the requests in one commit may be saved, as if they came one at a time. */
 final class Preconditions {
     private static final int ALL_HOLD = -1;
 
@@ -24,9 +22,6 @@ final class Preconditions {
 
     /** For each request, the index of the first edit whose precondition failed. */
     private final List<Integer> failures = new ArrayList<>();
-
-    /** Whether a record exists, for those that the admitted requests have edited. */
-    private final Map<Key, Boolean> edited = new HashMap<>();
 
     Preconditions(List<List<Edit>> requests) {
         this.requests = requests;
@@ -37,9 +32,10 @@ final class Preconditions {
         boolean anyToCheck = requests.stream()
                 .flatMap(List::stream)
                 .anyMatch(edit -> !(edit.precondition() instanceof Precondition.None));
+        Map<Key, EditedRecord> edited = new HashMap<>();
         List<Edit> admitted = new ArrayList<>();
         for (List<Edit> request : requests) {
-            failures.add(anyToCheck ? check(request, view) : ALL_HOLD);
+            failures.add(anyToCheck ? check(request, view, edited) : ALL_HOLD);
             if (failures.getLast() == ALL_HOLD) {
                 admitted.addAll(request);
             }
@@ -70,32 +66,21 @@ final class Preconditions {
         return outcomes;
     }
 
-    private int check(List<Edit> request, View view) {
-        Map<Key, Boolean> editedByRequest = new HashMap<>();
+    private int check(List<Edit> request, View view, Map<Key, EditedRecord> edited) {
+        var triedBytes = new AtomicLong();
         for (int i = 0; i < request.size(); i++) {
             Edit edit = request.get(i);
-            boolean holds = editedByRequest.getOrDefault(edit.key(), edited.get(edit.key())) instanceof Boolean exists
-                    ? holdsAfterEdit(edit.precondition(), exists)
-                    : holdsIn(view, edit);
-            if (!holds) {
+            EditedRecord record = edited.computeIfAbsent(edit.key(), key -> new EditedRecord(key, view));
+            if (!record.meets(
+                    edit.precondition(),
+                    bytes -> Limit.CONDITIONAL_RECORD_BYTES.require(triedBytes.addAndGet(bytes)))) {
+                request.subList(0, i)
+                        .forEach(earlier -> Objects.requireNonNull(edited.get(earlier.key()))
+                                .takeBackLast());
                 return i;
             }
-            editedByRequest.put(edit.key(), edit.op() != Op.DELETE);
+            record.add(edit);
         }
-        edited.putAll(editedByRequest);
         return ALL_HOLD;
-    }
-
-    private static boolean holdsAfterEdit(Precondition precondition, boolean exists) {
-        return switch (precondition) {
-            case Precondition.None _ -> true;
-            case Precondition.Absent _ -> !exists;
-            case Precondition.Present _ -> exists;
-            case Precondition.Unchanged _ -> false;
-        };
-    }
-
-    private static boolean holdsIn(View view, Edit edit) {
-        return Precondition.holds(edit.precondition(), () -> view.get(edit.key()));
     }
 }

@@ -14,6 +14,7 @@ import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Precondition;
 import tideline.record.entry.StoredRecord;
+import tideline.record.origin.TrialRecord;
 import tideline.server.http.Problem;
 import tideline.store.api.View;
 

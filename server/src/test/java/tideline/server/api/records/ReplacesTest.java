@@ -213,6 +213,31 @@ class ReplacesTest {
     }
 
     @Test
+    void aConditionSeesWhatAnEarlierRemovalInItsCommitHasLeft() throws Exception {
+        path = "/v1/records/defects/left";
+        String tag = write("PUT", null, "{'a':1}");
+        String etag = depot.get(path).header("ETag").replace("\"", "");
+        String line = "{'op':'%s','collection':'defects','id':'left',%s}\n";
+        String staleDelete = line.formatted("delete", "'replaces':[]");
+        String create = line.formatted("put", "'body':{'a':2},'if_none_match':'*'");
+
+        sendLines(staleDelete + create).expect(412);
+        assertEquals("[1]", valuesOf("a"));
+        sendLines(staleDelete
+                        + line.formatted("delete", "'replaces':[],'if_match':'*'")
+                        + line.formatted("delete", "'replaces':[],'if_match':'" + etag + "'"))
+                .expect(200);
+        sendLines(line.formatted("patch", "'body':{'a':null}") + line.formatted("delete", "'if_match':'" + etag + "'"))
+                .expect(412);
+        sendLines(line.formatted("delete", "'replaces':['" + tag + "']") + create).expect(200);
+        assertEquals("[2]", valuesOf("a"));
+    }
+
+    private static TestServer.Answer sendLines(String lines) throws Exception {
+        return depot.call("POST", "/v1/batch", lines.replace('\'', '"'));
+    }
+
+    @Test
     void itGoesWithNoOtherWayOfReplacing() throws Exception {
         String tag = write("PUT", null, "{'a':1}");
         depot.put(path + "?replaces=&merge=latest", "{}").expect(400);

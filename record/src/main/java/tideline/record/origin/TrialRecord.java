@@ -1,4 +1,4 @@
-package tideline.server.api.rules;
+package tideline.record.origin;
 
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -8,16 +8,14 @@ import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Key;
 import tideline.record.Merged;
-import tideline.record.Write;
 import tideline.record.entry.Reduction;
 import tideline.record.entry.StoredRecord;
+import tideline.record.merge.Entries;
 import tideline.record.merge.RecordState;
-import tideline.record.origin.UpdateExpander;
-import tideline.record.origin.WritePreparer;
 import tideline.record.update.UpdatedFields;
 
 /** A copy of one record, on which edits are tried with the very code that will make and merge their writes. */
-final class TrialRecord {
+public final class TrialRecord {
     /** Of no real write. */
     private static final long CLOCK = 0x7472_6961_6c21_2121L;
 
@@ -30,7 +28,7 @@ final class TrialRecord {
     private long tick;
 
     /** @param requireSize is told the bytes that the copy takes, and may throw */
-    TrialRecord(Key key, StoredRecord held, LongConsumer requireSize) {
+    public TrialRecord(Key key, StoredRecord held, LongConsumer requireSize) {
         this.key = key;
         this.requireSize = requireSize;
         var entries = new ByteWriter();
@@ -41,18 +39,27 @@ final class TrialRecord {
     }
 
     /** Null if it does not exist. */
-    @Nullable
-    Merged shown() {
+    public @Nullable Merged shown() {
         return state.visible(key);
     }
 
-    void apply(Edit edit) {
-        var tag = new Tag(CLOCK, ++tick);
-        List<Edit> expanded = new UpdateExpander(ANY_FIELD, _ -> state).expand(List.of(edit), tag, 0);
-        Write write = new WritePreparer(_ -> state)
+    public long sizeBytes() {
+        return state.sizeBytes();
+    }
+
+    public void apply(Edit edit) {
+        apply(List.of(edit));
+    }
+
+    public void apply(List<Edit> edits) {
+        var tag = new Tag(CLOCK, tick + 1);
+        tick += edits.size();
+        List<Edit> expanded = new UpdateExpander(ANY_FIELD, _ -> state).expand(edits, tag, 0);
+        var entries = new ByteWriter();
+        new WritePreparer(_ -> state)
                 .prepare(expanded, tag, state.highestStamp(), 0)
-                .getFirst();
-        state = state.merge(RecordState.of(write));
+                .forEach(write -> Entries.append(write, entries));
+        state = state.merge(new RecordState(entries.toBytes()));
         requireSize.accept(state.sizeBytes());
     }
 }
