@@ -14,6 +14,7 @@ import tideline.clock.Tag;
  * @param author the user who asks, or null for an anonymous token
  * @param replaces unless it is null, the only writes whose values a {@code keep} edit replaces or removes
  * @param sparedParts the names of the parts of counters and sets that a put or a delete leaves, which its replica works out
+ * @param unheld what its replica knows of the record, if that is outside its scope
  */
 public record Edit(
         Op op,
@@ -25,7 +26,8 @@ public record Edit(
         @Nullable Salvaged salvaged,
         @Nullable String author,
         @Nullable NamedValues replaces,
-        Set<String> sparedParts) {
+        Set<String> sparedParts,
+        Unheld unheld) {
     public Edit(
             Op op,
             Merge merge,
@@ -34,7 +36,7 @@ public record Edit(
             List<Tag> resolves,
             Precondition precondition,
             @Nullable Salvaged salvaged) {
-        this(op, merge, key, fields, resolves, precondition, salvaged, null, null, Set.of());
+        this(op, merge, key, fields, resolves, precondition, salvaged, null, null, Set.of(), Unheld.NOTHING);
     }
 
     public Edit(Op op, Merge merge, Key key, List<Field> fields, List<Tag> resolves, Precondition precondition) {
@@ -50,11 +52,12 @@ public record Edit(
     }
 
     public Edit withAuthor(@Nullable String user) {
-        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, user, replaces, sparedParts);
+        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, user, replaces, sparedParts, unheld);
     }
 
     public Edit withFields(List<Field> others) {
-        return new Edit(op, merge, key, others, resolves, precondition, salvaged, author, replaces, sparedParts);
+        return new Edit(
+                op, merge, key, others, resolves, precondition, salvaged, author, replaces, sparedParts, unheld);
     }
 
     public Edit replacing(Set<Tag> tags) {
@@ -62,11 +65,15 @@ public record Edit(
     }
 
     public Edit replacing(@Nullable NamedValues named) {
-        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, author, named, sparedParts);
+        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, author, named, sparedParts, unheld);
+    }
+
+    public Edit knowing(Unheld known) {
+        return new Edit(op, merge, key, fields, resolves, precondition, salvaged, author, replaces, sparedParts, known);
     }
 
     public Edit expanded(List<Field> withParts, Set<String> spared) {
-        return new Edit(op, merge, key, withParts, resolves, precondition, salvaged, author, replaces, spared);
+        return new Edit(op, merge, key, withParts, resolves, precondition, salvaged, author, replaces, spared, unheld);
     }
 
     /** Roughly. */

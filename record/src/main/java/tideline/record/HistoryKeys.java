@@ -3,6 +3,8 @@ package tideline.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
+import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.Checksums;
@@ -57,15 +59,39 @@ public final class HistoryKeys {
         return new Key(Key.HISTORY, prefixOf(record) + UNPLACED);
     }
 
+    public static boolean isUnplaced(Key key) {
+        return key.collection().equals(Key.HISTORY) && key.id().endsWith(UNPLACED);
+    }
+
+    /**
+     * The highest stamp among the entries that a new one will join, if that is above a given stamp, and otherwise 0.
+     *
+     * @param hasEntryAfter whether any id with a prefix sorts after a given one
+     */
+    public static long lastStamp(Key unplaced, long above, BiPredicate<String, String> hasEntryAfter) {
+        String prefix = prefixIn(unplaced);
+        LongPredicate isReached = stamp -> hasEntryAfter.test(prefix, prefix + HEX.toHexDigits(stamp));
+        long last = 0;
+        if (isReached.test(above + 1)) {
+            for (long bit = 1L << 62; bit > 0; bit >>= 1) {
+                last |= isReached.test(last | bit) ? bit : 0;
+            }
+        }
+        return last;
+    }
+
     /** The key of an edit's write, which is the edit's own unless that is {@link #unplaced}. */
     public static Key placed(Key key, Tag tag, long stamp) {
-        if (!key.collection().equals(Key.HISTORY) || !key.id().endsWith(UNPLACED)) {
+        if (!isUnplaced(key)) {
             return key;
         }
-        String prefix = key.id().substring(0, key.id().length() - UNPLACED.length());
         return new Key(
                 Key.HISTORY,
-                prefix + HEX.toHexDigits(stamp) + HEX.toHexDigits(tag.clock()) + Long.toHexString(tag.tick()));
+                prefixIn(key) + HEX.toHexDigits(stamp) + HEX.toHexDigits(tag.clock()) + Long.toHexString(tag.tick()));
+    }
+
+    private static String prefixIn(Key unplaced) {
+        return unplaced.id().substring(0, unplaced.id().length() - UNPLACED.length());
     }
 
     /** The tag that an entry was first written under, or null if the text is no position. */

@@ -10,6 +10,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.record.Edit;
+import tideline.record.Field;
 import tideline.record.HistoryKeys;
 import tideline.record.Key;
 import tideline.record.Merge;
@@ -151,7 +152,30 @@ public final class RecordEdits {
     }
 
     private void take(List<Pending> part, LiveValueIndex liveValues) {
-        part.forEach(each -> liveValues.take(each.edit(), each.tag(), out));
+        for (Pending each : part) {
+            liveValues.take(each.edit(), each.tag(), out);
+            replaceOwnUnheld(each.edit(), each.tag());
+        }
+    }
+
+    /** As a write replaces its own clock's values in the fields that it sets, unless it names what it replaces. */
+    private void replaceOwnUnheld(Edit edit, Tag tag) {
+        List<Tag> earlier = edit.unheld().ownWrites();
+        if (earlier.isEmpty() || edit.merge() != Merge.KEEP || edit.replaces() != null) {
+            return;
+        }
+        List<String> names = edit.fields().stream()
+                .filter(field -> field.json() != null)
+                .map(Field::name)
+                .sorted()
+                .toList();
+        if (!names.isEmpty()) {
+            out.add(
+                    tag,
+                    earlier.stream()
+                            .map(last -> new Replaced(last, names, false))
+                            .toList());
+        }
     }
 
     private List<EntrySource> entriesOf(List<Pending> part) {

@@ -6,6 +6,7 @@ import tideline.clock.LongTable;
 import tideline.clock.Stamps;
 import tideline.clock.WallTime;
 import tideline.record.Edit;
+import tideline.record.HistoryKeys;
 import tideline.record.Key;
 
 /**
@@ -52,13 +53,19 @@ public final class StampChooser {
         return stamps;
     }
 
-    /** @param highestIn the highest stamp of a record as it is held */
-    public long[] outrankingEach(List<Edit> edits, ToLongFunction<Key> highestIn, WallTime now) {
+    /**
+     * An entry of a history is placed by its stamp, and so is stamped as a write to the record that it describes, whose edit comes next.
+     *
+     * @param highestIn the highest stamp of an edit's record, or of the history that an entry joins
+     */
+    public long[] outrankingEach(List<Edit> edits, ToLongFunction<Edit> highestIn, WallTime now) {
         long[] stamps = new long[edits.size()];
         for (int i = 0; i < stamps.length; i++) {
-            Key key = edits.get(i).key();
-            long hash = hashOf(key);
-            long held = Math.max(highestIn.applyAsLong(key), givenAhead.get(hash));
+            Edit edit = edits.get(i);
+            Edit described = HistoryKeys.isUnplaced(edit.key()) && i + 1 < stamps.length ? edits.get(i + 1) : edit;
+            long hash = hashOf(described.key());
+            long highest = Math.max(highestIn.applyAsLong(edit), highestIn.applyAsLong(described));
+            long held = Math.max(highest, givenAhead.get(hash));
             if (held > last && now.isFarBehind(held)) {
                 stamps[i] = Stamps.nextAfterFarAhead(held, now);
                 remembered += givenAhead.raise(hash, stamps[i]) == 0 ? 1 : 0;

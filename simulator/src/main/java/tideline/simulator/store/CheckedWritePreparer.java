@@ -16,6 +16,7 @@ import tideline.simulator.model.Ledger;
 import tideline.simulator.model.StoreContents;
 import tideline.simulator.model.Violation;
 import tideline.simulator.model.WriteSet;
+import tideline.store.api.RecordCursor;
 import tideline.store.memtable.LiveValueCache;
 
 /**
@@ -62,6 +63,11 @@ final class CheckedWritePreparer {
         @Override
         public StoredRecord find(Key key) {
             return shown.stateOf(key);
+        }
+
+        @Override
+        public RecordCursor scan(String collection, String idPrefix, String afterId) {
+            return shown.scan(collection, idPrefix, afterId);
         }
 
         @Override

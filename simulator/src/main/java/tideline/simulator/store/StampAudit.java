@@ -56,6 +56,15 @@ public final class StampAudit {
     private void checkByRecord(Write write, StoreContents shown, WallTime now) {
         long standing = Math.max(shown.stateOf(write.key()).highestStamp(), lastInRecord.getOrDefault(write.key(), 0L));
         long wanted = following(standing, now);
+        if (!shown.scope().contains(write.key()) && write.stamp() > wanted) {
+            // No record says which stamp it follows, but it must be one that was shown.
+            Violation.unless(
+                    write.stamp() - Math.max(shown.highestStamp(), standing) <= SPAN,
+                    "%s is beyond every stamp that it could follow",
+                    write);
+            last = isFarAhead(write.stamp() - 1, now) ? last : write.stamp();
+            return;
+        }
         long held = write.stamp() == wanted
                 ? standing
                 : garbageStamps(write.key(), shown)

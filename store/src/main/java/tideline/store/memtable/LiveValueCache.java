@@ -17,9 +17,11 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.budget.HeapShare;
 import tideline.base.budget.Thresholds;
 import tideline.base.budget.WeightedCache;
+import tideline.clock.Stamps;
 import tideline.clock.Tag;
 import tideline.clock.WallTime;
 import tideline.record.Edit;
+import tideline.record.HistoryKeys;
 import tideline.record.Key;
 import tideline.record.Write;
 import tideline.record.entry.StoredRecord;
@@ -32,6 +34,7 @@ import tideline.record.origin.TooMuchToReplaceException;
 import tideline.record.origin.WritePreparer;
 import tideline.record.range.Scope;
 import tideline.store.api.Draft;
+import tideline.store.api.RecordCursor;
 import tideline.store.work.WorkerPool;
 
 /**
@@ -43,6 +46,9 @@ public final class LiveValueCache {
     /** A store at one instant. Several threads may read it at once. */
     public interface Records {
         StoredRecord find(Key key);
+
+        /** As {@code View#scan}. */
+        RecordCursor scan(String collection, String idPrefix, String afterId);
 
         Scope scope();
 
@@ -168,7 +174,30 @@ public final class LiveValueCache {
         forEach(
                 edits.stream().map(Edit::key).distinct().toList(),
                 key -> highest.put(key, view.find(key).highestStamp()));
-        return stamps.outrankingEach(edits, key -> Objects.requireNonNull(highest.get(key)), now);
+        for (int i = 0; i + 1 < edits.size(); i++) {
+            Key key = edits.get(i).key();
+            if (HistoryKeys.isUnplaced(key)) {
+                long known = Math.max(
+                        Objects.requireNonNull(highest.get(key)),
+                        Objects.requireNonNull(highest.get(edits.get(i + 1).key())));
+                highest.merge(key, lastInHistory(view, key, Stamps.next(known, now.millis()) - 1), Math::max);
+            }
+        }
+        return stamps.outrankingEach(
+                edits,
+                edit -> Math.max(
+                        Objects.requireNonNull(highest.get(edit.key())),
+                        Math.min(edit.unheld().highestStamp(), highestStamp)),
+                now);
+    }
+
+    /** A history keeps the stamps that its record forgets when it is deleted. */
+    private static long lastInHistory(Records view, Key unplaced, long above) {
+        return HistoryKeys.lastStamp(unplaced, above, (prefix, afterId) -> {
+            try (RecordCursor entries = view.scan(Key.HISTORY, prefix, afterId)) {
+                return entries.next();
+            }
+        });
     }
 
     /** Many are read on several threads, since each may have to wait for the disk. */

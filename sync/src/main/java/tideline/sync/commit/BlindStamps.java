@@ -48,25 +48,33 @@ final class BlindStamps {
                 && stamps.listsAll(now)
                 && env.causalContext(stamps.writes()).covers(lost.shownAtStart())) {
             try {
-                ToLongFunction<Key> highestIn =
-                        key -> Math.max(stamps.highestIn(key), view.find(key).highestStamp());
+                ToLongFunction<Edit> highestIn = edit -> isToldAhead(edit.key())
+                        ? highest
+                        : Math.max(
+                                stamps.highestIn(edit.key()),
+                                view.find(edit.key()).highestStamp());
                 return new Stamped(edits, chooser.outrankingEach(edits, highestIn, now));
             } catch (StoreDamagedException _) {
                 // Nothing says what that record has had since the start.
             }
         }
         if (env.isScoped()) {
-            // Outside the scope a write has seen nothing, so it has nothing to outrank, and must replace nothing.
+            // Outside the scope a write has seen nothing, so it must replace nothing.
             Predicate<Key> isInScope = env.store().scope()::contains;
             return new Stamped(
                     edits.stream()
                             .map(edit -> isInScope.test(edit.key()) ? asKeep(edit) : edit)
                             .toList(),
-                    chooser.outrankingEach(edits, key -> isInScope.test(key) ? highest : 0, now));
+                    chooser.outrankingEach(
+                            edits, edit -> isInScope.test(edit.key()) || isToldAhead(edit.key()) ? highest : 0, now));
         }
         return new Stamped(
                 edits.stream().map(BlindStamps::asKeep).toList(),
                 chooser.outrankingAll(edits.size(), highest, wallMillis));
+    }
+
+    private boolean isToldAhead(Key key) {
+        return !env.store().scope().contains(key) && env.recordsAhead().keys().mayHave(key);
     }
 
     private static Edit asKeep(Edit edit) {

@@ -17,7 +17,7 @@ import tideline.sync.host.Lane;
 /**
  * Keeps the {@link FarStamps} up to date while the replica holds any stamp from far ahead, and otherwise does nothing. It
  * follows the log, and reads the store through only if the log does not reach back far enough. It ticks on the loop, and
- * takes one step at a time on the bulk lane.
+ * takes one step at a time on the bulk lane. A write outside the scope has it catch up at once.
  */
 public final class FarStampSurvey {
     private static final int STEP_BYTES = 8 << 20;
@@ -53,11 +53,33 @@ public final class FarStampSurvey {
         env.runRetryable(Lane.BULK, "listing stamps from far ahead", () -> step(now, maySave), _ -> isWorking = false);
     }
 
-    private void step(WallTime now, boolean maySave) {
+    /** With the log, unless that no longer reaches back far enough. Blocks on the disk. */
+    synchronized void catchUp() {
+        var now = new WallTime(env.loop().wallMillis());
+        ClockMap newest = env.newest();
+        ClockMap before = null;
+        while (now.isFarBehind(env.outbox().highestStamp())
+                && !isScanning
+                && !stamps.writes().equals(before)
+                && !env.causalContext(stamps.writes()).covers(newest)) {
+            before = stamps.writes();
+            follow(now);
+        }
+    }
+
+    /** As far as it has got, the highest stamp that a record may have. */
+    synchronized long highestIn(Key key) {
+        return stamps.highestIn(key);
+    }
+
+    private synchronized void step(WallTime now, boolean maySave) {
         if (isScanning) {
             scan(now);
         } else {
             follow(now);
+        }
+        if (env.isDepot() && !isScanning) {
+            env.recordsAhead().set(stamps.stillAhead(now));
         }
         if (maySave && !isScanning && !saved.equals(stamps.writes()) && DiskRoom.suffices(() -> stamps.save(disk))) {
             saved = stamps.writes();

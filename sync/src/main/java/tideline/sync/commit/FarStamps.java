@@ -11,10 +11,12 @@ import tideline.base.disk.Disk;
 import tideline.base.disk.FramedFile;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
+import tideline.clock.Stamps;
 import tideline.clock.WallTime;
 import tideline.record.Key;
 import tideline.record.block.Block;
 import tideline.record.origin.StampChooser;
+import tideline.sync.model.KeyFilter;
 
 /**
  * Which records have stamps from far ahead, among the writes of one map. It is kept in the outbox's folder, so that a replica
@@ -73,6 +75,15 @@ final class FarStamps {
     /** None of the writes has left a higher stamp in this record. */
     long highestIn(Key key) {
         return Math.max(highestOther, byRecord.getOrDefault(StampChooser.hashOf(key), 0L));
+    }
+
+    /** The records whose stamps the time has yet to pass. */
+    KeyFilter stillAhead(WallTime now) {
+        return listsAll(now)
+                ? KeyFilter.NONE.with(byRecord.entrySet().stream()
+                        .filter(each -> Stamps.millis(each.getValue()) >= now.millis())
+                        .mapToLong(Map.Entry::getKey))
+                : KeyFilter.all();
     }
 
     void note(Key key, long stamp, WallTime now) {

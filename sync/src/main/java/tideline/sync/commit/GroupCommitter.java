@@ -99,12 +99,14 @@ public final class GroupCommitter {
             ParkedParcels parked,
             OutboxRoom room,
             Forks forks,
-            LostWrites lost) {
+            LostWrites lost,
+            FarStampSurvey farStamps) {
         this.outbox = outbox;
         this.lost = lost;
         this.env = env;
-        this.logWriter = new LogWriter(env, outbox, lost);
-        this.heavy = new HeavyRequests(env);
+        var outside = new OutsideWrites(env, farStamps);
+        this.logWriter = new LogWriter(env, outbox, lost, outside);
+        this.heavy = new HeavyRequests(env, outside);
         this.applier = applier;
         share = new Share(env);
         this.shareWait = new ShareWait(env, room, deliveries, this::commitNext);

@@ -31,6 +31,7 @@ final class HeavyRequests {
     record Failed(List<ClientRequest> group, RuntimeException cause) implements Result {}
 
     private final Environment env;
+    private final OutsideWrites outside;
 
     private final Deque<List<ClientRequest>> waiting = new ArrayDeque<>();
     private final List<ClientRequest> held = new ArrayList<>();
@@ -41,7 +42,8 @@ final class HeavyRequests {
     private @Nullable Result result;
     private boolean owesATurn;
 
-    HeavyRequests(Environment env) {
+    HeavyRequests(Environment env, OutsideWrites outside) {
+        this.outside = outside;
         this.env = env;
     }
 
@@ -112,7 +114,7 @@ final class HeavyRequests {
         var preconditions =
                 new Preconditions(group.stream().map(ClientRequest::edits).toList());
         try {
-            Draft draft = env.store().draft(preconditions::admit, env.name(), clock);
+            Draft draft = env.store().draft(view -> outside.inform(preconditions.admit(view)), env.name(), clock);
             return new Drafted(group, preconditions, draft, clock);
         } catch (StoreFailedException notTheRequests) {
             throw notTheRequests;

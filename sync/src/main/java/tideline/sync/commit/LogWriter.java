@@ -71,6 +71,7 @@ final class LogWriter {
     private final OutboxWriter outbox;
     private final IdempotencyRecordFile idempotencyRecords;
     private final BlindWriter blindWriter;
+    private final OutsideWrites outside;
 
     private volatile CopyNotes copyNotes = CopyNotes.NONE;
     private volatile boolean isInstalling;
@@ -85,7 +86,8 @@ final class LogWriter {
     private final SideClock removalClock;
     private long lastRemovalStamp;
 
-    LogWriter(Environment env, OutboxWriter outbox, LostWrites lost) {
+    LogWriter(Environment env, OutboxWriter outbox, LostWrites lost, OutsideWrites outside) {
+        this.outside = outside;
         this.outbox = outbox;
 
         this.env = env;
@@ -166,6 +168,7 @@ final class LogWriter {
                 isSalvaged ? List.of(new WriteOutcome.Saved(fitted.tags())) : preconditions.outcomes(fitted.tags());
         if (!writes.isEmpty()) {
             idempotencyRecords.write(IdempotencyRecord.allOf(requests, answers));
+            outside.note(isSalvaged ? List.of() : requests);
         }
         List<Block> local = List.copyOf(blocks);
         List<TickRanges> spans = local.stream().map(Block::ranges).toList();
@@ -198,6 +201,7 @@ final class LogWriter {
     ForkCopies leave(Forks.Fork fork, boolean copiesOwn, Moment now) {
         leaveClock(now);
         TickSpan differing = fork.differing();
+        outside.forget(differing.clock());
         long lastTick = copiesOwn && !fork.isShadowed() ? logged.tickOf(differing.clock()) : differing.afterTick();
         TickSpan own = fork.isOwn(env) ? new TickSpan(differing.clock(), differing.afterTick(), lastTick) : differing;
         return new ForkCopies(
@@ -239,7 +243,7 @@ final class LogWriter {
                 throw new DiskFullException("no room both to log a draft and to show it");
             }
             idempotencyRecords.write(IdempotencyRecord.allOf(drafted.group(), answers));
-
+            outside.note(drafted.group());
             append(finished.blocks(), finished.blocks(), List.of());
             forgetAllBut(List.of());
         }
@@ -411,6 +415,7 @@ final class LogWriter {
     }
 
     private void leaveClock(long next) {
+        outside.leaveClock(running.id(), lastTick);
         running.replace(Clock.idFor(env.name(), next));
         runningHash = Parcel.FIRST_HASH;
         lastTick = 0;
@@ -426,7 +431,7 @@ final class LogWriter {
     }
 
     private List<Write> prepare(Preconditions preconditions, WallTime now) {
-        return env.store().prepare(preconditions::admit, env.name(), nextTag(), now);
+        return env.store().prepare(view -> outside.inform(preconditions.admit(view)), env.name(), nextTag(), now);
     }
 
     private FittedWrites copiesOf(ClientRequest request) {

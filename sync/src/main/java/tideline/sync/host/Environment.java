@@ -18,6 +18,7 @@ import tideline.log.outbox.Outbox;
 import tideline.store.api.Store;
 import tideline.store.api.StoreDamagedException;
 import tideline.sync.model.LinkCounters;
+import tideline.sync.model.RecordsAhead;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.model.ReplicaSettings;
 import tideline.sync.model.Role;
@@ -38,6 +39,7 @@ public record Environment(
         RunningClock runningClock,
         RevertDetector reverts,
         FleetTime fleetTime,
+        RecordsAhead recordsAhead,
         LastContext lastContext,
         StoreHealth storeHealth,
         WaitingClients waitingClients,
@@ -63,6 +65,7 @@ public record Environment(
                 running,
                 new RevertDetector(host.loop(), host.hypervisor(), running),
                 new FleetTime(host.loop()),
+                new RecordsAhead(),
                 new LastContext(),
                 new StoreHealth(host.loop()),
                 new WaitingClients(),

@@ -8,6 +8,7 @@ import tideline.base.bytes.FieldWriter;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
+import tideline.sync.model.KeyFilter;
 
 /**
  * The messages that spread the roster, targets and the answers to roll calls. Each end of a new link sends its
@@ -33,6 +34,7 @@ public sealed interface StateMessage extends Message.Tagged {
      * @param awaitedWrites to a depot, which passes each on towards the boot that announced it
      * @param takesShares between depots: whether the sender's fleet is large, so that it takes {@link ShareMoved}. A link can be
      *     far only if both ends say so. Its {@code linkedDepots} then include those that are silent.
+     * @param recordsAhead from a depot to a scoped train: the records that have a stamp from far ahead
      */
     record Standing(
             long sequence,
@@ -46,7 +48,8 @@ public sealed interface StateMessage extends Message.Tagged {
             boolean keepsIdempotencyRecords,
             boolean gathers,
             List<AwaitedWrite> awaitedWrites,
-            boolean takesShares)
+            boolean takesShares,
+            KeyFilter recordsAhead)
             implements StateMessage {
         /** As this release sends it. */
         public Standing(
@@ -59,7 +62,8 @@ public sealed interface StateMessage extends Message.Tagged {
                 List<AwaitedBoot> awaitedBoots,
                 @Nullable List<Long> endedBootIds,
                 List<AwaitedWrite> awaitedWrites,
-                boolean takesShares) {
+                boolean takesShares,
+                KeyFilter recordsAhead) {
             this(
                     sequence,
                     relaysWrites,
@@ -72,7 +76,8 @@ public sealed interface StateMessage extends Message.Tagged {
                     true,
                     true,
                     awaitedWrites,
-                    takesShares);
+                    takesShares,
+                    recordsAhead);
         }
 
         /** As an earlier release sends it. */
@@ -95,7 +100,8 @@ public sealed interface StateMessage extends Message.Tagged {
                     false,
                     false,
                     List.of(),
-                    false);
+                    false,
+                    KeyFilter.NONE);
         }
 
         /** As it is sent at this time. */
@@ -114,7 +120,8 @@ public sealed interface StateMessage extends Message.Tagged {
                     keepsIdempotencyRecords,
                     gathers,
                     awaitedWrites,
-                    takesShares);
+                    takesShares,
+                    recordsAhead);
         }
 
         @Override
@@ -138,6 +145,9 @@ public sealed interface StateMessage extends Message.Tagged {
             out.groups(11, awaitedWrites, AwaitedWrite::writeTo)
                     .flag(12, gathers)
                     .flag(13, takesShares);
+            if (!recordsAhead.equals(KeyFilter.NONE)) {
+                out.bytes(20, recordsAhead.toBytes());
+            }
         }
     }
 
@@ -289,7 +299,8 @@ public sealed interface StateMessage extends Message.Tagged {
                         in.flag(7),
                         in.flag(12),
                         in.groups(11, Membership.MOST_DEPOTS, AwaitedWrite::readFrom),
-                        in.flag(13));
+                        in.flag(13),
+                        KeyFilter.fromBytes(in.bytes(20)));
             case 2 -> new RosterDigest(in.values(1, RosterDigest.BUCKETS, StateMessage::readBucket));
             case 3 -> new Listings(in.groups(1, MOST_NAMES, Listing::readFrom));
             case 4 -> new Unmet(Target.readFrom(in, base), in.numberUpTo(15, Integer.MAX_VALUE));

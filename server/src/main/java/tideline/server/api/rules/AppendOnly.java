@@ -19,6 +19,7 @@ import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Precondition;
+import tideline.record.Unheld;
 import tideline.record.merge.RecordState;
 import tideline.record.update.PartName;
 import tideline.server.api.json.CanonicalJson;
@@ -87,7 +88,8 @@ final class AppendOnly {
                 null,
                 edit.author(),
                 edit.replaces(),
-                Set.of());
+                Set.of(),
+                Unheld.NOTHING);
     }
 
     /** Whether it removes no field, gives each field a value that it has already, and names one that has a conflict. */
