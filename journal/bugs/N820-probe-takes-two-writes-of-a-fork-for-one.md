@@ -23,4 +23,4 @@ The test of plain values found a second cause. Where a new store will bring the 
 
 ## What is left
 
-Only the records of one probe count as written by the second set, which is up to 2,048 writes. A later write of a longer set can still replace a value of the first without a conflict.
+Only the records of one probe counted as written by the second set. That became [N911](N911-longer-second-set-of-a-fork-erases-a-report.md), which is mended.

@@ -204,10 +204,13 @@ final class LogWriter {
         outside.forget(differing.clock());
         long lastTick = copiesOwn && !fork.isShadowed() ? logged.tickOf(differing.clock()) : differing.afterTick();
         TickSpan own = fork.isOwn(env) ? new TickSpan(differing.clock(), differing.afterTick(), lastTick) : differing;
+        List<Block> theirs =
+                fork.isShadowed() ? ShadowedWrites.find(env, fork.untraced()).copies() : fork.theirs();
+        var branch = new TickSpan(differing.clock(), differing.afterTick(), logged.tickOf(differing.clock()));
         return new ForkCopies(
                 env,
                 own,
-                fork.isShadowed() ? ShadowedWrites.find(env, fork.untraced()).copies() : fork.theirs(),
+                fork.awaitsNewStore() ? ForkCopies.atRiskIn(theirs, branch, env) : theirs,
                 !fork.isOnCallersWord(env),
                 fork.isOwn(env) && !fork.lacksTheirs(),
                 ~newClock(now));

@@ -2,12 +2,14 @@ package tideline.sync.fork;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.Clock;
@@ -103,14 +105,25 @@ public final class ForkCopies {
      * under their common clock. That is all in the same records, and {@linkplain BranchLists#countersIn the counters} of the
      * rest. Under tags that mean nothing.
      *
-     * @param rewritten records that this replica's branch changes
+     * @param own this replica's branch to its very end, which may be far beyond the peer's. It blocks while that is read
      */
-    public static List<Block> atRiskIn(List<Block> copies, Set<Key> rewritten, Environment env) {
-        List<Write> atRisk = copies.stream()
-                .flatMap(block -> block.writes().stream())
-                .flatMap(copy -> rewritten.contains(copy.key())
-                        ? Stream.of(copy)
-                        : BranchLists.countersIn(List.of(copy)).stream())
+    public static List<Block> atRiskIn(List<Block> copies, TickSpan own, Environment env) {
+        List<Write> theirs =
+                copies.stream().flatMap(block -> block.writes().stream()).toList();
+        Set<Key> untouched = theirs.stream().map(Write::key).collect(Collectors.toCollection(HashSet::new));
+        for (TickSpan left = own; !left.isEmpty() && !untouched.isEmpty(); ) {
+            List<Write> writes = left.readFirst(env.storage(), MOST_WRITES, MOST_BYTES);
+            if (writes.isEmpty()) {
+                // Nothing says which records the rest has changed.
+                return copies;
+            }
+            writes.forEach(write -> untouched.remove(write.key()));
+            left = left.after(writes.getLast().tag().tick());
+        }
+        List<Write> atRisk = theirs.stream()
+                .flatMap(copy -> untouched.contains(copy.key())
+                        ? BranchLists.countersIn(List.of(copy)).stream()
+                        : Stream.of(copy))
                 .toList();
         return atRisk.isEmpty()
                 ? List.of()

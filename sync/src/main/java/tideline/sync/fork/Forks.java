@@ -48,11 +48,17 @@ public final class Forks {
      * @param lacksTheirs whether the peer could not give all of those
      * @param mayCostStore false if the peer is a caller, who may be a thief
      * @param untraced see {@link ShadowedWrites#findUntraced}
+     * @param awaitsNewStore whether a new store will bring the peer's writes, so that only {@linkplain ForkCopies those at risk} are copied
      */
     public record Fork(
-            TickSpan differing, List<Block> theirs, boolean lacksTheirs, boolean mayCostStore, TickSet untraced) {
+            TickSpan differing,
+            List<Block> theirs,
+            boolean lacksTheirs,
+            boolean mayCostStore,
+            TickSet untraced,
+            boolean awaitsNewStore) {
         public Fork(TickSpan differing, List<Block> theirs, boolean lacksTheirs, boolean mayCostStore) {
-            this(differing, theirs, lacksTheirs, mayCostStore, new TickSet());
+            this(differing, theirs, lacksTheirs, mayCostStore, new TickSet(), false);
         }
 
         /** Such a fork names no ticks. The commit lane looks for its writes again, since clients may have replaced some. */
@@ -220,7 +226,7 @@ public final class Forks {
         ShadowedWrites shadowed = ShadowedWrites.find(env, untraced);
         return shadowed.copies().isEmpty()
                 ? Optional.empty()
-                : Optional.of(new Fork(new TickSpan(shadowed.clock(), 0, 0), List.of(), false, false, untraced));
+                : Optional.of(new Fork(new TickSpan(shadowed.clock(), 0, 0), List.of(), false, false, untraced, false));
     }
 
     public void found(Fork fork) {

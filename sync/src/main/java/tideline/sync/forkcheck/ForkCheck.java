@@ -3,7 +3,6 @@ package tideline.sync.forkcheck;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -11,15 +10,13 @@ import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.ClockMap;
 import tideline.clock.Tag;
-import tideline.record.Key;
-import tideline.record.Write;
+import tideline.clock.TickSet;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.custody.Confirmations;
 import tideline.sync.custody.Copies;
 import tideline.sync.custody.UnsettledWrites;
 import tideline.sync.custody.UnverifiedClaims;
-import tideline.sync.fork.ForkCopies;
 import tideline.sync.fork.Forks;
 import tideline.sync.fork.ParallelDeliveries;
 import tideline.sync.fork.RecordProbe;
@@ -70,13 +67,9 @@ public final class ForkCheck implements LinkFeature {
 
     /**
      * @param writes how many, from the start of the span
-     * @param probed their records, in order, if the peer is to go by those
+     * @param isProbe whether the peer is to go by their records
      */
-    private record Asked(TickSpan span, int writes, List<Key> probed) implements Phase {
-        boolean isProbe() {
-            return !probed.isEmpty();
-        }
-
+    private record Asked(TickSpan span, int writes, boolean isProbe) implements Phase {
         TickSpan ticks() {
             return new TickSpan(span.clock(), span.afterTick(), span.afterTick() + writes);
         }
@@ -283,9 +276,7 @@ public final class ForkCheck implements LinkFeature {
             } else if (mostPages > 1 && span.afterTick() + hashes.size() < span.lastTick()) {
                 addPages(span, List.of(Page.of(hashes)));
             } else {
-                ask(
-                        new Asked(span, hashes.size(), List.of()),
-                        new CompareWrites(span.clock(), span.afterTick(), hashes));
+                ask(new Asked(span, hashes.size(), false), new CompareWrites(span.clock(), span.afterTick(), hashes));
             }
         });
     }
@@ -296,7 +287,7 @@ public final class ForkCheck implements LinkFeature {
                 takeVerdict(span, 0, 0, List.of());
             } else {
                 ask(
-                        new Verifying(new Asked(span, hashes.size(), List.of())),
+                        new Verifying(new Asked(span, hashes.size(), false)),
                         new CompareWrites(span.clock(), span.afterTick(), hashes));
             }
         });
@@ -340,12 +331,7 @@ public final class ForkCheck implements LinkFeature {
         work(
                 () -> Optional.ofNullable(RecordProbe.questionAbout(span, env)),
                 question -> question.ifPresentOrElse(
-                        block -> ask(
-                                new Asked(
-                                        span,
-                                        block.writeCount(),
-                                        block.writes().stream().map(Write::key).toList()),
-                                new ProbeWrites(block.bytes())),
+                        block -> ask(new Asked(span, block.writeCount(), true), new ProbeWrites(block.bytes())),
                         () -> judgeUnseen(span)));
     }
 
@@ -383,10 +369,9 @@ public final class ForkCheck implements LinkFeature {
             carryOn();
         } else if (asked.isProbe()) {
             TickSpan forked = withUntold(differing);
-            Set<Key> rewritten = Set.copyOf(asked.probed().subList(answer.same(), asked.writes()));
-            report(forked, isNewStoreEnough(forked) ? ForkCopies.atRiskIn(copies, rewritten, env) : copies, true);
+            report(forked, copies, true, isNewStoreEnough(forked));
         } else {
-            report(withUntold(differing), copies, !withUntold(differing).equals(differing));
+            report(withUntold(differing), copies, !withUntold(differing).equals(differing), false);
         }
     }
 
@@ -427,21 +412,22 @@ public final class ForkCheck implements LinkFeature {
         env.reviewRunningClock();
         TickSpan unsent = span.after(Math.max(span.afterTick(), confirmations.lastSentTick(span.clock())));
         if (env.runningClock().isOfThisBoot(span.clock()) && !unsent.isEmpty()) {
-            report(unsent, List.of(), true);
+            report(unsent, List.of(), true, false);
         } else {
             compared = compared.union(ClockMap.of(List.of(new Tag(span.clock(), span.lastTick()))));
             carryOn();
         }
     }
 
-    private void report(TickSpan differing, List<Block> theirs, boolean lacksTheirs) {
+    private void report(TickSpan differing, List<Block> theirs, boolean lacksTheirs, boolean awaitsNewStore) {
         // If another link has come first, these ticks are looked at again once its fork is reissued.
         if (forks.open() == null && differing.afterTick() >= forks.reissuedTick(differing.clock())) {
             // Changes to users are not copied on a caller's word, so a depot must be asked for them.
             boolean leavesOutUsers = !isPeerTrusted()
                     && theirs.stream()
                             .anyMatch(block -> !block.lastUserChanges().isEmpty());
-            forks.found(new Forks.Fork(differing, theirs, lacksTheirs || leavesOutUsers, isPeerTrusted()));
+            forks.found(new Forks.Fork(
+                    differing, theirs, lacksTheirs || leavesOutUsers, isPeerTrusted(), new TickSet(), awaitsNewStore));
         }
         carryOn();
     }

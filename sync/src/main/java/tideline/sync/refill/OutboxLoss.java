@@ -1,6 +1,9 @@
 package tideline.sync.refill;
 
 import tideline.base.disk.Disk;
+import tideline.clock.CausalContext;
+import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
 import tideline.log.outbox.Outbox;
 import tideline.sync.custody.OutboxRebuild;
 import tideline.sync.custody.UnprovenWrites;
@@ -21,6 +24,9 @@ public final class OutboxLoss {
     public static void review(Storage storage, ReplicaSettings settings) {
         Outbox outbox = storage.outbox();
         if (!outbox.isNew() && outbox.losses().isEmpty()) {
+            if (lacksItsEnd(storage, settings)) {
+                stageRebuild(storage, settings);
+            }
             return;
         }
         UnprovenWrites.noteOutboxLost(storage);
@@ -33,10 +39,27 @@ public final class OutboxLoss {
             disk.syncFolder();
         }
         if (!outbox.losses().isEmpty()) {
-            outbox.root()
-                    .stage(
-                            OutboxRebuild.KEY,
-                            OutboxRebuild.of(storage, settings.name()).toBytes());
+            stageRebuild(storage, settings);
         }
+    }
+
+    /** By itself, a last frame that is bad in both copies looks like a commit that never finished. A log may know better. */
+    private static boolean lacksItsEnd(Storage storage, ReplicaSettings settings) {
+        if (storage.salvage().isEmpty()) {
+            return false;
+        }
+        ClockMap shown = OutboxRebuild.shownIn(storage);
+        ClockMap known = OutboxRebuild.of(storage, settings.name()).shown().notPlainlyIn(shown);
+        Lineage lineage = storage.lineage();
+        var implied = new CausalContext(lineage, shown.where(head -> lineage.knows(head.clock())));
+        return !known.heads().stream().allMatch(implied::covers);
+    }
+
+    private static void stageRebuild(Storage storage, ReplicaSettings settings) {
+        storage.outbox()
+                .root()
+                .stage(
+                        OutboxRebuild.KEY,
+                        OutboxRebuild.of(storage, settings.name()).toBytes());
     }
 }

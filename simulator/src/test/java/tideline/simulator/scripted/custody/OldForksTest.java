@@ -81,6 +81,28 @@ class OldForksTest extends Script {
         }
     }
 
+    @RepeatedTest(1)
+    void aWriteBeyondTheEndOfTheFirstBranchLeavesItsValueAsAConflict() {
+        for (int earlierWrites : List.of(0, CompareWrites.MOST_HASHES + 10)) {
+            Machine train = startReclaimingFleet();
+            revert = new Revert(fleet, train, 0);
+            var key = new Key(Ledger.FORKED_COLLECTION, "report");
+            revert.write("first", earlierWrites);
+            revert.put(key, Field.of("n", "\"cracked rail\""));
+            passTime(fleet.at("depot-1"));
+            writeSecondBranch(train, earlierWrites + 30);
+            revert.put(key, Field.of("n", "\"loose bolt\""));
+            fleet.runUntil(revert::areAllAnswered);
+
+            finish();
+
+            for (Machine machine : fleet.machines()) {
+                Merged record = machine.process().store().shown().get(key);
+                assertEquals(1, record.conflicts().size(), () -> machine + " shows " + record);
+            }
+        }
+    }
+
     @RepeatedTest(SEEDS)
     void norDoesOneThatHasLostItsLogAndStore() {
         for (int secondWrites : SHORTER_AND_LONGER) {
