@@ -37,6 +37,11 @@ public record Write(
 
     /** For a write that repeats the edit of the tick before, and so must replace that write's values. */
     public Write asRepeat() {
+        return asRepeatOf(fields);
+    }
+
+    /** Likewise, if it has only these of its fields in common with that write. */
+    public Write asRepeatOf(List<Field> repeated) {
         if (!isSparing) {
             return this;
         }
@@ -44,7 +49,7 @@ public record Write(
         more.add(Replaced.valuesOf(
                 new Tag(tag.clock(), tag.tick() - 1),
                 true,
-                fields.stream().map(Field::name).toList()));
+                repeated.stream().map(Field::name).toList()));
         return withReplaces(more);
     }
 

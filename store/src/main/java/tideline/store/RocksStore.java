@@ -171,7 +171,8 @@ public final class RocksStore implements Store {
     public List<Write> prepare(Function<View, List<Edit>> choose, String writer, Tag first, WallTime now) {
         makeRoomForLocalWrites();
         try (StoreView view = openView()) {
-            List<Edit> edits = new UpdateExpander(updatedFields(), liveValueCache.boundedReader(view))
+            List<Edit> edits = liveValueCache
+                    .boundedExpander(updatedFields(), view)
                     .expand(choose.apply(view), first, now.millis());
             return liveValueCache.prepare(view, edits, first, now);
         }

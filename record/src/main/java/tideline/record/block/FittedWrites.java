@@ -2,8 +2,10 @@ package tideline.record.block;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
+import tideline.record.Field;
 import tideline.record.Replaced;
 import tideline.record.Write;
 
@@ -54,23 +56,38 @@ public record FittedWrites(List<Write> writes, List<Tag> tags) {
         return replaces.stream().map(entry -> entry.renumbered(first, tags)).toList();
     }
 
+    /** There is always one, which is all of them if they fit. */
+    public static List<List<Field>> sharesOfFields(List<Field> fields) {
+        return cut(
+                fields,
+                field -> MORE_NAME_BYTES
+                        + DecodedBlock.FIELD_BYTES
+                        + field.name().length()
+                        + (field.json() instanceof byte[] json ? json.length : 0));
+    }
+
     /** An entry is never cut. It names the fields of one write, so it is no longer than one body. */
     public static List<List<Replaced>> sharesOf(List<Replaced> replaces) {
-        List<List<Replaced>> shares = new ArrayList<>(1);
+        return cut(
+                replaces,
+                entry -> ReplacedLists.rawBytes(entry)
+                        + (long) MORE_NAME_BYTES * entry.fields().size());
+    }
+
+    private static <T> List<List<T>> cut(List<T> all, ToLongFunction<T> bytesOf) {
+        List<List<T>> shares = new ArrayList<>(1);
         int from = 0;
         long bytes = 0;
-        for (int i = 0; i < replaces.size(); i++) {
-            Replaced entry = replaces.get(i);
-            long entryBytes = ReplacedLists.rawBytes(entry)
-                    + (long) MORE_NAME_BYTES * entry.fields().size();
+        for (int i = 0; i < all.size(); i++) {
+            long entryBytes = bytesOf.applyAsLong(all.get(i));
             if (bytes + entryBytes > SHARE_BYTES && i > from) {
-                shares.add(replaces.subList(from, i));
+                shares.add(all.subList(from, i));
                 from = i;
                 bytes = 0;
             }
             bytes += entryBytes;
         }
-        shares.add(from == 0 ? replaces : replaces.subList(from, replaces.size()));
+        shares.add(from == 0 ? all : all.subList(from, all.size()));
         return shares;
     }
 }

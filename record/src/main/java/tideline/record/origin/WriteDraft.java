@@ -1,7 +1,6 @@
 package tideline.record.origin;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -22,7 +21,7 @@ import tideline.record.entry.EntrySource;
  * concurrent, and stays.
  *
  * <p>The lists may be of any length, since they are kept in shares, wherever the caller likes. An edit is written once for
- * each of its shares, as in {@link FittedWrites}.
+ * each of its shares, as {@link EditCopy} says.
  */
 public final class WriteDraft {
     /** Above any real tick, so that a list tells the draft's own writes from the clock's earlier ones. */
@@ -31,6 +30,7 @@ public final class WriteDraft {
     private final List<Edit> edits;
     private final long clock;
     private final List<List<EntrySource>> shares;
+    private final List<List<EditCopy>> copies;
     private final boolean[] sparing;
     private final AtomicLong heapBytes = new AtomicLong();
 
@@ -54,6 +54,9 @@ public final class WriteDraft {
                 .limit(edits.size())
                 .toList();
         lookUp.accept(RecordEdits.of(edits, new Tag(clock, FIRST_TICK), highestStamp, new Shelved(shareBytes, shelf)));
+        copies = IntStream.range(0, edits.size())
+                .mapToObj(i -> EditCopy.allOf(edits.get(i), shares.get(i)))
+                .toList();
     }
 
     /** About what all the lists would take on the heap. */
@@ -63,10 +66,7 @@ public final class WriteDraft {
 
     /** The edit of each write. */
     public List<Edit> copies() {
-        return IntStream.range(0, edits.size())
-                .boxed()
-                .flatMap(i -> Collections.nCopies(Math.max(1, shares.get(i).size()), edits.get(i)).stream())
-                .toList();
+        return copies.stream().flatMap(List::stream).map(EditCopy::edit).toList();
     }
 
     /**
@@ -77,14 +77,14 @@ public final class WriteDraft {
     public List<Tag> write(long firstTick, long[] stamps, Consumer<Write> out) {
         List<Tag> tags = new ArrayList<>(edits.size());
         for (int i = 0, made = 0; i < edits.size(); i++) {
-            List<EntrySource> own = shares.get(i);
-            for (int copy = 0; copy < Math.max(1, own.size()); copy++, made++) {
-                List<Replaced> share = own.isEmpty()
-                        ? List.of()
-                        : renumbered(ReplacedEntries.listOf(own.get(copy).toBytes()), tags);
+            for (int number = 0; number < copies.get(i).size(); number++, made++) {
+                EditCopy copy = copies.get(i).get(number);
+                List<Replaced> share = copy.list() instanceof EntrySource list
+                        ? renumbered(ReplacedEntries.listOf(list.toBytes()), tags)
+                        : List.of();
                 Write write = RecordEdits.writeOf(
-                        edits.get(i), new Tag(clock, firstTick + made), stamps[made], share, sparing[i]);
-                out.accept(copy == 0 ? write : write.asRepeat());
+                        copy.edit(), new Tag(clock, firstTick + made), stamps[made], share, sparing[i]);
+                out.accept(number == 0 || copy.repeated().isEmpty() ? write : write.asRepeatOf(copy.repeated()));
             }
             tags.add(new Tag(clock, firstTick + made - 1));
         }

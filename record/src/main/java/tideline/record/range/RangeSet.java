@@ -109,17 +109,39 @@ public final class RangeSet {
         return isAll || ranges.stream().anyMatch(own -> own.contains(range));
     }
 
+    /** Walks both lists together, as {@link #intersect} does, since a user may have thousands of ranges. */
     public boolean contains(RangeSet other) {
-        return isAll || (!other.isAll && other.ranges.stream().allMatch(this::contains));
+        if (isAll || other.isAll) {
+            return isAll;
+        }
+        int own = 0;
+        for (RecordRange theirs : other.ranges) {
+            while (own < ranges.size() && ranges.get(own).endsBefore(theirs)) {
+                own++;
+            }
+            if (own == ranges.size() || !ranges.get(own).contains(theirs)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public RangeSet intersect(RangeSet other) {
         if (isAll || other.isAll) {
             return isAll ? other : this;
         }
-        return of(ranges.stream()
-                .flatMap(own -> other.ranges.stream().flatMap(theirs -> own.intersect(theirs).stream()))
-                .toList());
+        List<RecordRange> common = new ArrayList<>();
+        int own = 0;
+        int theirs = 0;
+        while (own < ranges.size() && theirs < other.ranges.size()) {
+            ranges.get(own).intersect(other.ranges.get(theirs)).ifPresent(common::add);
+            if (ranges.get(own).endsBefore(other.ranges.get(theirs))) {
+                own++;
+            } else {
+                theirs++;
+            }
+        }
+        return of(common);
     }
 
     public RangeSet union(RangeSet other) {

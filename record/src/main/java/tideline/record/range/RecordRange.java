@@ -143,6 +143,10 @@ public final class RecordRange {
         return Arrays.compareUnsigned(key, keyFrom, keyTo, until, 0, until.length) < 0 ? 0 : 1;
     }
 
+    boolean endsBefore(RecordRange other) {
+        return isBelow(until, other.until);
+    }
+
     int compareStarts(RecordRange other) {
         return Arrays.compareUnsigned(from, other.from);
     }

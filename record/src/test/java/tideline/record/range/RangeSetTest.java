@@ -10,7 +10,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import tideline.record.Key;
 
 class RangeSetTest {
@@ -111,5 +113,20 @@ class RangeSetTest {
 
     private static RangeSet set(String... texts) {
         return RangeSet.parse(List.of(texts));
+    }
+
+    /** Comparing each range with each would take many minutes, and this takes under a second. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void largeSetsAreComparedInOnePass() {
+        List<String> texts = IntStream.range(0, 300_000)
+                .mapToObj(i -> "notes/" + (1_000_000 + 2 * i))
+                .toList();
+        RangeSet all = RangeSet.parse(texts);
+        RangeSet most = RangeSet.parse(texts.subList(1, texts.size()));
+
+        assertTrue(all.contains(most));
+        assertFalse(most.contains(all));
+        assertEquals(most, all.intersect(most));
     }
 }

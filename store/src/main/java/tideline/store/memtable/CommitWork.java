@@ -11,6 +11,9 @@ final class CommitWork {
     /** To look up a field that an edit names takes about as long as to read so many bytes of its record. */
     private static final int FIELD_BYTES = 64;
 
+    /** A byte of marks counts for this many that are read, which also keeps a commit's writes far smaller than a block. */
+    private static final int MADE_WEIGHT = 8;
+
     private final Map<Key, Long> weights = new HashMap<>();
     private long leftBytes;
 
@@ -22,8 +25,12 @@ final class CommitWork {
         add(record.key(), readBytes + FIELD_BYTES * record.fields());
     }
 
+    void addMade(Key key, long bytes) {
+        add(key, MADE_WEIGHT * bytes);
+    }
+
     synchronized void add(Key key, long bytes) {
-        weights.put(key, bytes);
+        weights.merge(key, bytes, Long::sum);
         leftBytes -= bytes;
         if (leftBytes < 0) {
             throw refusal();

@@ -31,8 +31,10 @@ import tideline.record.origin.LiveValueIndex;
 import tideline.record.origin.RecordEdits;
 import tideline.record.origin.StampChooser;
 import tideline.record.origin.TooMuchToReplaceException;
+import tideline.record.origin.UpdateExpander;
 import tideline.record.origin.WritePreparer;
 import tideline.record.range.Scope;
+import tideline.record.update.UpdatedFields;
 import tideline.store.api.Draft;
 import tideline.store.api.RecordCursor;
 import tideline.store.work.WorkerPool;
@@ -127,14 +129,15 @@ public final class LiveValueCache {
         return writes;
     }
 
-    /** Finds records for one commit, until they come to more than it may read. */
-    public Function<Key, StoredRecord> boundedReader(Records view) {
+    /** For one commit. It gives up once it has read or made more than a commit may. */
+    public UpdateExpander boundedExpander(UpdatedFields filter, Records view) {
         var work = new CommitWork(maxWorkBytes);
-        return key -> {
+        Function<Key, StoredRecord> reader = key -> {
             StoredRecord held = view.find(key);
             work.add(key, held.sizeBytes());
             return held;
         };
+        return new UpdateExpander(filter, reader, work::addMade);
     }
 
     /** As {@code Store#isSpent}. */

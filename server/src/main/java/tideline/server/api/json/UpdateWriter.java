@@ -40,6 +40,8 @@ final class UpdateWriter {
         }
         // Setting a field removes its elements too, which goes without saying.
         plain.forEach(field -> pulled.remove(field.name()));
+        // A pull from a plain array makes a set of it too, which is no addition.
+        added.entrySet().removeIf(set -> set.getValue().isEmpty() && pulled.containsKey(set.getKey()));
     }
 
     List<Field> plainFields() {
@@ -72,6 +74,8 @@ final class UpdateWriter {
             (value != null ? added : pulled)
                     .computeIfAbsent(part.field(), _ -> new ArrayList<>())
                     .add(part.id());
+        } else if (part.kind() == PartName.Kind.ELEMENT && part.id().isEmpty() && value != null) {
+            added.computeIfAbsent(part.field(), _ -> new ArrayList<>());
         }
     }
 

@@ -320,8 +320,9 @@ public final class RecordWrites {
             case WriteOutcome.Failed(TooMuchToReplaceException _) ->
                 throw new Problem(
                         413,
-                        "Nothing was saved, because this replaces many millions of values, and must list"
-                                + " them. Send fewer records or fields at a time, or use merge=latest.");
+                        "Nothing was saved, because this replaces more values, or cancels more totals of counters and members of sets,"
+                                + " than it can list. Send fewer writes or fields at a time, or use a replica with a larger heap."
+                                + " For plain values, merge=latest lists nothing. (The limit is the heap's share 'REPLACED'.)");
             case WriteOutcome.Failed(WrongTypeException wrong) ->
                 throw new Problem(
                         409,

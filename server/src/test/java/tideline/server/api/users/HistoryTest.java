@@ -37,6 +37,15 @@ class HistoryTest {
     }
 
     @Test
+    void itShowsTheMakingOfAnEmptySet() throws Exception {
+        depot.call("POST", DEFECT, "{'$addToSet':{'s':{'$each':[]}}}").expect(200);
+
+        JsonNode write = historyOf(depot, DEFECT).getFirst();
+        assertEquals("update", write.get("op").asText());
+        assertEquals("{\"$addToSet\":{\"s\":{\"$each\":[]}}}", write.get("body").toString());
+    }
+
+    @Test
     void itHasEveryKindOfWriteAndOutlivesItsRecord() throws Exception {
         TokenHolder ann = depot.makeUser("ann", "{'write':['defects/D020']}");
         List<String> tags =
