@@ -13,19 +13,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tideline.base.budget.HeapShare;
 import tideline.clock.Tag;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
-import tideline.record.origin.TooMuchToReplaceException;
 import tideline.record.update.Operators;
 import tideline.record.update.SetElement;
 import tideline.store.api.TooHeavyException;
 
-/** Small edits that must cancel more parts of counters and sets than a commit, a block or the heap can hold. */
+/** Small edits that must cancel more parts of counters and sets than a commit or a block can hold. */
 class ManyPartsTest {
     /** So long that fewer parts fill a block. */
     private static final String NAME = "x".repeat(2_000);
@@ -48,13 +46,11 @@ class ManyPartsTest {
     }
 
     @Test
-    void manyPutsOfOneRecordLeaveTheCommitAndAreThenRefused() {
+    void manyPutsOfOneRecordAreTooHeavyForACommit() {
         incrementAtTrain(0, 1_000);
-        int puts = (int) (HeapShare.REPLACED.bytes() / (1_000L * NAME.length())) + 1;
-        List<Edit> batch = Collections.nCopies(puts, edit(Op.PUT, Merge.KEEP, List.of(Field.of("n", "1"))));
+        List<Edit> batch = Collections.nCopies(10, edit(Op.PUT, Merge.KEEP, List.of(Field.of("n", "1"))));
 
         assertThrows(TooHeavyException.class, () -> depot.store.prepare(batch, "depot", new Tag(1, 1), 2_000));
-        assertThrows(TooMuchToReplaceException.class, () -> depot.store.draft(_ -> batch, "depot", 1));
     }
 
     @ParameterizedTest

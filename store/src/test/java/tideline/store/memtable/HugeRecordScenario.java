@@ -2,8 +2,10 @@ package tideline.store.memtable;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -16,6 +18,9 @@ import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Write;
 import tideline.record.block.Blocks;
+import tideline.record.origin.TooMuchToReplaceException;
+import tideline.record.update.Operators;
+import tideline.record.update.SetElement;
 import tideline.store.TestReplica;
 import tideline.store.api.SnapshotChunk;
 import tideline.store.api.SnapshotInstaller;
@@ -67,6 +72,41 @@ public enum HugeRecordScenario {
             }
             Blocks.encode(write(depot, Op.PUT, Merge.KEEP, Field.of("a", "1")), depot.lineage);
             assertEquals(List.of(1L, 1L), fieldsAndBytes(depot));
+        }
+    },
+    ONE_BATCH_PUTS_A_RECORD_OF_COUNTERS_AGAIN_AND_AGAIN {
+        @Override
+        void run(TestReplica depot, TestReplica train) {
+            write(
+                    depot,
+                    Op.PATCH,
+                    Merge.KEEP,
+                    IntStream.range(0, 2_000)
+                            .mapToObj(i -> Operators.increment("part" + i, 1))
+                            .toArray(Field[]::new));
+            var put = new Edit(Op.PUT, Merge.KEEP, KEY, List.of(Field.of("a", "1")), List.of());
+            assertThrows(TooMuchToReplaceException.class, () -> write(depot, Collections.nCopies(10_000, put)));
+            write(depot, List.of(put));
+            assertEquals(List.of(1L, 1L), fieldsAndBytes(depot));
+        }
+    },
+    A_RECORD_OF_MANY_LARGE_SETS_IS_DELETED {
+        @Override
+        void run(TestReplica depot, TestReplica train) {
+            for (int i = 0; i < 25; i++) {
+                String name = "set" + i;
+                write(
+                        depot,
+                        Op.PATCH,
+                        Merge.KEEP,
+                        IntStream.range(0, 20_000)
+                                .mapToObj(member -> Operators.add(name, SetElement.of(Integer.toString(member))))
+                                .toArray(Field[]::new));
+            }
+            write(depot, Op.DELETE, Merge.KEEP);
+            try (View view = depot.store.view()) {
+                assertNull(view.get(KEY));
+            }
         }
     },
     ONE_BATCH_DELETES_MANY_WIDE_RECORDS {
