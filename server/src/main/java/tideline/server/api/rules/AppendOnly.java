@@ -21,6 +21,7 @@ import tideline.record.Op;
 import tideline.record.Precondition;
 import tideline.record.Unheld;
 import tideline.record.merge.RecordState;
+import tideline.record.origin.TrialRecord;
 import tideline.record.update.PartName;
 import tideline.server.api.json.CanonicalJson;
 import tideline.server.http.Problem;

@@ -229,7 +229,8 @@ class ReplacesTest {
                 .expect(200);
         sendLines(line.formatted("patch", "'body':{'a':null}") + line.formatted("delete", "'if_match':'" + etag + "'"))
                 .expect(412);
-        sendLines(line.formatted("delete", "'replaces':['" + tag + "']") + create).expect(200);
+        sendLines(line.formatted("delete", "'replaces':['" + tag + "']") + create)
+                .expect(200);
         assertEquals("[2]", valuesOf("a"));
     }
 
