@@ -57,13 +57,11 @@ public final class FarStampSurvey {
     synchronized void catchUp() {
         var now = new WallTime(env.loop().wallMillis());
         ClockMap newest = env.newest();
-        ClockMap before = null;
-        while (now.isFarBehind(env.outbox().highestStamp())
-                && !isScanning
-                && !stamps.writes().equals(before)
-                && !env.causalContext(stamps.writes()).covers(newest)) {
-            before = stamps.writes();
+        boolean advances = now.isFarBehind(env.outbox().highestStamp());
+        while (advances && !isScanning && !env.causalContext(stamps.writes()).covers(newest)) {
+            ClockMap before = stamps.writes();
             follow(now);
+            advances = !stamps.writes().equals(before);
         }
     }
 
