@@ -41,7 +41,7 @@ The other seeds were 60 with `--store`. c194340f has the code of release 0.5.0. 
 | 632658035117 | `--files` | Seven snapshots in a row outlasted the minute. | no |
 | 645188386239 | `--files` | Ten depots behind one, with uplinks of 50 kB/s and reads of 100 bytes, missed the minute under load and converged afterwards. We read only its last state. | no |
 | 645188385882 | `--files` | The only depot kept a file of 57 bytes that no record refers to. Its one train had an unsent file that had rotted. We suspect that this holds reclaiming up, and did not confirm it. No data was lost. | no |
-| 414300872991 | `--scopes` | **A false `current`** among 13 depots, whose cause we have not found ([N856](bugs/N856-current-without-a-restarted-depots-write.md)). | no |
+| 414300872991 | `--scopes` | **A false `current`** among 13 depots, from heartbeats that had queued ([N856](bugs/N856-current-without-a-restarted-depots-write.md)). It is mended. | no |
 | 58623767974 | | A reverted depot stays `restoring`, perhaps by the mend of [N855](bugs/N855-image-of-a-roll-call-ends-the-wait-for-own-writes.md). | no |
 | 414300872645, 414300874745 | `--scopes` | A slice had a row outside the scope. The audit allows that in [stored ranges](stored-ranges.md), but by reading, `Block.isSplit` does not recognise them once they have been trimmed. We did not confirm that. | no |
 | 609390178595 | | A restoring train was still taking its backlog after a minute under load, and converged afterwards. We read only its last state. | no |

@@ -80,7 +80,7 @@ public final class PeerAnnouncements {
     private long heartbeatMillis;
     private long skewMillis;
 
-    /** When the last heartbeat left, by this replica's clock. */
+    /** When the last heartbeat left, by this replica's clock. The first leaves as the link comes up. */
     private long sentMillis;
 
     /** The last heartbeat and all that follows it left no earlier than this. It is the link's opening until an echo dates one. */
@@ -91,6 +91,8 @@ public final class PeerAnnouncements {
 
     /** The most that this replica's clock is known to be ahead of the peer's. */
     private @Nullable Long offsetMillis;
+
+    private long assumedOffsetMillis;
 
     public PeerAnnouncements(
             Environment env,
@@ -108,6 +110,7 @@ public final class PeerAnnouncements {
         this.announcement = first;
         this.openedMillis = openedMillis;
         earliestSentMillis = openedMillis;
+        sentMillis = env.nowMillis();
         on(new MapAnnouncement(first.newest(), first.restoring(), true, first.needsSnapshot()));
     }
 
@@ -404,9 +407,7 @@ public final class PeerAnnouncements {
 
     /** What a queued heartbeat announces is unknown, so it must be taken to be something. */
     private long queuedDueMillis(long heardMillis) {
-        return heartbeat != null && heardMillis - sentMillis >= QUEUED_MILLIS
-                ? sentMillis + GRACE_MILLIS
-                : CatchUpDeadlines.NEVER;
+        return heardMillis - sentMillis >= QUEUED_MILLIS ? sentMillis + GRACE_MILLIS : CatchUpDeadlines.NEVER;
     }
 
     /** An echo errs early by however long it queued on the way out, so the best one counts, fading for drift. */
@@ -416,9 +417,12 @@ public final class PeerAnnouncements {
             long offset = latest.echoMillis() - latest.sentMillis();
             offsetMillis = offsetMillis == null ? offset : Math.max(offset, offsetMillis - 1);
         }
-        return offsetMillis == null
-                ? nowMillis
-                : Math.clamp(latest.sentMillis() + offsetMillis, nowMillis - Heartbeat.SILENCE_MILLIS, nowMillis);
+        // Until the first echo, the peer's own clock says how long after its first heartbeat each later one left.
+        if (heartbeat == null) {
+            assumedOffsetMillis = sentMillis - latest.sentMillis();
+        }
+        long leftMillis = latest.sentMillis() + (offsetMillis == null ? assumedOffsetMillis : offsetMillis);
+        return Math.clamp(leftMillis, nowMillis - Heartbeat.SILENCE_MILLIS, nowMillis);
     }
 
     /** A depot that is overdue with a position in its peer's log can name no lag, but it does say that it is catching up. */
