@@ -24,4 +24,4 @@ Starting from the front after every pass is simpler, but the outbox knows positi
 
 ## What is left
 
-Some writes go ahead on purpose. A write that is parked at its writer does not wait for the stream, and a writer goes on after a write that the peer refuses for want of a signature. With the mend, a temporary check still saw a hole in a writer's clock in 2 of 30 random runs, and we did not trace those. If the writer's disk is lost at such a moment, its successor needs `accept-loss`.
+Some writes go ahead on purpose. A write that is parked at its writer does not wait for the stream, and a writer goes on after a write that the peer refuses for want of a signature. With the mend, a temporary check still saw a hole in a writer's clock in 2 of 30 random runs, and we did not trace those. If the writer's disk is lost at such a moment, its successor needs `accept-loss`. Other members' new disks [no longer do](N901-busy-train-skips-writes.md).

@@ -15,11 +15,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.sync.commit.TrackedMap;
 import tideline.sync.wire.Answer;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
+import tideline.sync.wire.Proviso;
 import tideline.sync.wire.StateMessage.Answers;
 
 /**
@@ -29,6 +31,9 @@ import tideline.sync.wire.StateMessage.Answers;
  * are the other depots and the trains that list any depot, since no train knows where an address will lead next. A
  * train's are those that its entries list, those whose entries list it, every depot if it lists one, and every train with
  * neighbours if it has any. If a contact is calling too, it may have lost those writes in turn, so its own contacts must have answered it.
+ *
+ * <p>An answer waits for its contact's parked writes too, and those may follow a write that is lost. So a contact whose parcels
+ * stay blocked also answers without them, under a {@link Proviso}.
  */
 public final class RollCalls {
     /** Each waiting offer has a map of the whole fleet. This comes to some 30 MB. */
@@ -37,19 +42,33 @@ public final class RollCalls {
     private static final int MOST_OFFERS_A_RUN = 4;
     private static final int MOST_OFFERS_A_PEER = 2 * MOST_OFFERS_A_RUN;
 
+    /** With the longest provisos, this too is some 30 MB. */
+    private static final int MOST_PROVISIONAL = 2_048;
+
+    /** A depot may pass on a proviso from every other depot. */
+    private static final int MOST_SOURCES_A_PEER = 256;
+
     /** Answers that are taken once these writes are readable. An offer outlives its link, as the writes may. */
     private static final class Offer {
         final long bootId;
         final Set<Answer> answers;
         final ClockMap writes;
+        final @Nullable Proviso proviso;
         int firstUnreadable;
 
-        Offer(long bootId, List<Answer> answers, ClockMap writes) {
+        Offer(long bootId, List<Answer> answers, ClockMap writes, @Nullable Proviso proviso) {
+            this.proviso = proviso;
             this.bootId = bootId;
             this.answers = new LinkedHashSet<>(answers);
             this.writes = writes;
         }
     }
+
+    /** Only within one of these does a boot's later map cover its earlier ones, since its own answers name its parcels too. */
+    private record Source(
+            String peer, boolean isFirstHand, @Nullable Proviso proviso) {}
+
+    private record Provisional(Proviso proviso, long revision) {}
 
     private final Roster roster;
     private final TrackedMap readable;
@@ -59,8 +78,11 @@ public final class RollCalls {
 
     private final Set<Answer> taken = new HashSet<>();
 
-    /** By peer. The peer that first made one comes first. */
-    private final Map<String, Deque<Offer>> offers = new LinkedHashMap<>();
+    /** Those that have been taken only under a proviso. They are not saved, since peers offer them again. */
+    private final Map<Answer, Provisional> provisional = new LinkedHashMap<>();
+
+    /** The source that first made one comes first. */
+    private final Map<Source, Deque<Offer>> offers = new LinkedHashMap<>();
 
     private long revision;
 
@@ -79,6 +101,16 @@ public final class RollCalls {
         return List.copyOf(numbered.tailMap(earlierRevision, false).values());
     }
 
+    public Map<Proviso, List<Answer>> provisionalAfter(long earlierRevision) {
+        Map<Proviso, List<Answer>> later = new LinkedHashMap<>();
+        provisional.forEach((answer, terms) -> {
+            if (terms.revision() > earlierRevision) {
+                later.computeIfAbsent(terms.proviso(), _ -> new ArrayList<>()).add(answer);
+            }
+        });
+        return later;
+    }
+
     /** The caller must hold all that the answer stands for. */
     public void take(Answer answer) {
         if (taken.size() < Answers.MOST_ANSWERS && taken.add(answer)) {
@@ -92,9 +124,15 @@ public final class RollCalls {
         List<Answer> fresh = offered.answers().stream()
                 .filter(answer -> open.contains(answer.call()) && !taken.contains(answer))
                 .toList();
-        var offer = new Offer(bootId, fresh, offered.writes());
+        var offer = new Offer(bootId, fresh, offered.writes(), offered.proviso());
         if (!fresh.isEmpty() && !takeIfHeld(offer)) {
-            Deque<Offer> waiting = offers.computeIfAbsent(peer, _ -> new ArrayDeque<>());
+            boolean isFirstHand = roster.listingOf(peer).disks().stream()
+                    .anyMatch(disk -> disk.disk() == fresh.getFirst().by());
+            var source = new Source(peer, isFirstHand, offered.proviso());
+            if (offered.proviso() != null && !offers.containsKey(source) && hasTooManyProvisos(peer)) {
+                return;
+            }
+            Deque<Offer> waiting = offers.computeIfAbsent(source, _ -> new ArrayDeque<>());
             List<Offer> ofBoot =
                     waiting.stream().filter(each -> each.bootId == bootId).toList();
             if (ofBoot.size() == MOST_OFFERS_A_RUN || waiting.size() == MOST_OFFERS_A_PEER) {
@@ -128,6 +166,11 @@ public final class RollCalls {
         Set<Long> open = openCalls();
         numbered.values().removeIf(answer -> !open.contains(answer.call()));
         taken.removeIf(answer -> !open.contains(answer.call()));
+        provisional
+                .entrySet()
+                .removeIf(each -> !open.contains(each.getKey().call())
+                        || taken.contains(each.getKey())
+                        || isVoid(each.getValue().proviso()));
         long heads = 0;
         for (Deque<Offer> waiting : offers.values()) {
             waiting.forEach(
@@ -137,10 +180,10 @@ public final class RollCalls {
         }
         offers.values().removeIf(Deque::isEmpty);
         // A peer that has left offers its answers again when it returns.
-        for (String peer : heads > MOST_OFFERED_HEADS ? List.copyOf(offers.keySet()) : List.<String>of()) {
+        for (Source source : heads > MOST_OFFERED_HEADS ? List.copyOf(offers.keySet()) : List.<Source>of()) {
             if (heads > MOST_OFFERED_HEADS
-                    && !isLinked.test(peer)
-                    && offers.remove(peer) instanceof Deque<Offer> gone) {
+                    && !isLinked.test(source.peer())
+                    && offers.remove(source) instanceof Deque<Offer> gone) {
                 heads -= headsIn(gone);
             }
         }
@@ -148,8 +191,23 @@ public final class RollCalls {
 
     /** The members whose answers a call still lacks, sorted. */
     public SortedSet<String> unanswered(String name, long call) {
+        return unanswered(
+                name,
+                call,
+                answer -> taken.contains(answer)
+                        || (provisional.get(answer) instanceof Provisional terms
+                                && !isVoid(terms.proviso())
+                                && !terms.proviso().writers().contains(name)));
+    }
+
+    /** The same, with those that have left out parcels. */
+    public SortedSet<String> notFullyAnswered(String name, long call) {
+        return unanswered(name, call, taken::contains);
+    }
+
+    private SortedSet<String> unanswered(String name, long call, Predicate<Answer> has) {
         SortedSet<String> missing = new TreeSet<>();
-        collectUnanswered(name, name, call, new HashSet<>(Set.of(call)), missing);
+        collectUnanswered(name, name, call, has, new HashSet<>(Set.of(call)), missing);
         return missing;
     }
 
@@ -170,7 +228,8 @@ public final class RollCalls {
                 .map(Member::disk);
     }
 
-    private void collectUnanswered(String self, String caller, long call, Set<Long> followed, Set<String> missing) {
+    private void collectUnanswered(
+            String self, String caller, long call, Predicate<Answer> has, Set<Long> followed, Set<String> missing) {
         for (String name : askedBy(roster.listingOf(caller))) {
             if (name.equals(self)) {
                 continue;
@@ -179,34 +238,60 @@ public final class RollCalls {
                 missing.add(name);
             }
             for (Member contact : roster.latestDiskOf(name).stream().toList()) {
-                if (taken.contains(new Answer(call, contact.disk(), true))
-                        || hasSuccessorAnswered(name, contact, call)) {
+                if (has.test(new Answer(call, contact.disk(), true))
+                        || hasSuccessorAnswered(name, contact, call, has)) {
                     continue;
                 }
-                if (!contact.isCalling() || !taken.contains(new Answer(call, contact.disk(), false))) {
+                if (!contact.isCalling() || !has.test(new Answer(call, contact.disk(), false))) {
                     missing.add(name);
                 } else if (followed.add(contact.disk())) {
-                    collectUnanswered(self, name, contact.disk(), followed, missing);
+                    collectUnanswered(self, name, contact.disk(), has, followed, missing);
                 }
             }
         }
     }
 
     /** A disk that died before it was bootstrapped may seem the latest, if its successor never heard of it and has a slow clock. */
-    private boolean hasSuccessorAnswered(String name, Member latest, long call) {
+    private boolean hasSuccessorAnswered(String name, Member latest, long call, Predicate<Answer> has) {
         return !latest.isBootstrapped()
                 && roster.disksOf(name).stream()
                         .anyMatch(disk -> disk.generation() >= latest.generation()
-                                && taken.contains(new Answer(call, disk.disk(), true)));
+                                && has.test(new Answer(call, disk.disk(), true)));
     }
 
+    /** Returns whether the offer is done with. */
     private boolean takeIfHeld(Offer offer) {
+        if (offer.proviso != null && isVoid(offer.proviso)) {
+            return true;
+        }
         offer.firstUnreadable = readable.firstMissing(offer.writes, offer.firstUnreadable);
         if (offer.firstUnreadable < offer.writes.size()) {
             return false;
         }
-        offer.answers.forEach(this::take);
+        for (Answer answer : offer.answers) {
+            if (offer.proviso == null) {
+                take(answer);
+            } else if (provisional.size() < MOST_PROVISIONAL && !hasProvisional(answer)) {
+                provisional.put(answer, new Provisional(offer.proviso, ++revision));
+            }
+        }
         return true;
+    }
+
+    private boolean hasProvisional(Answer answer) {
+        return provisional.get(answer) instanceof Provisional terms && !isVoid(terms.proviso());
+    }
+
+    /** The contact can then get that write, and will answer again. */
+    private boolean isVoid(Proviso proviso) {
+        return proviso.lacked().heads().stream().anyMatch(readable::covers);
+    }
+
+    private boolean hasTooManyProvisos(String peer) {
+        return offers.keySet().stream()
+                        .filter(source -> source.peer().equals(peer))
+                        .count()
+                >= MOST_SOURCES_A_PEER;
     }
 
     private Set<Long> openCalls() {

@@ -200,10 +200,12 @@ public final class StateMemory {
 
     /** Writes that this replica answers for, and that its log may lack. */
     public ClockMap heldBeyondTheLog() {
-        return damage.lost()
-                .union(env.outbox().shown())
-                .union(env.outbox().lastTags())
-                .notPlainlyIn(env.newest());
+        return heldBeyondTheLog(env.outbox().lastTags());
+    }
+
+    /** The same, with only these of its parcels. */
+    public ClockMap heldBeyondTheLog(ClockMap parcels) {
+        return damage.lost().union(env.outbox().shown()).union(parcels).notPlainlyIn(env.newest());
     }
 
     /** Whether a crash now must bring the replica back as restoring. */
@@ -278,7 +280,7 @@ public final class StateMemory {
             return _ -> false;
         }
         Set<String> answered = new HashSet<>(rollCalls.askedBy(roster.listingOf(env.name())));
-        answered.removeAll(rollCalls.unanswered(env.name(), own.entry().disk()));
+        answered.removeAll(rollCalls.notFullyAnswered(env.name(), own.entry().disk()));
         return answered::contains;
     }
 

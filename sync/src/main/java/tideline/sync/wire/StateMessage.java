@@ -269,9 +269,17 @@ public sealed interface StateMessage extends Message.Tagged {
         }
     }
 
-    /** @param writes what the receiver must hold before it takes these answers */
-    record Answers(List<Answer> answers, ClockMap writes) implements StateMessage {
+    /**
+     * @param writes what the receiver must hold before it takes these answers
+     * @param proviso answers with one go in a field of their own, which release 0.5.0 skips
+     */
+    record Answers(
+            List<Answer> answers, ClockMap writes, @Nullable Proviso proviso) implements StateMessage {
         public static final int MOST_ANSWERS = 100_000;
+
+        public Answers(List<Answer> answers, ClockMap writes) {
+            this(answers, writes, null);
+        }
 
         @Override
         public int kind() {
@@ -280,7 +288,20 @@ public sealed interface StateMessage extends Message.Tagged {
 
         @Override
         public void writeTo(FieldWriter out, ClockMap base) {
-            out.values(1, answers, Answer::writeTo).value(2, to -> writes.writeChanges(base, to));
+            out.values(1, proviso == null ? answers : List.of(), Answer::writeTo)
+                    .value(2, to -> writes.writeChanges(base, to));
+            if (proviso != null) {
+                out.values(3, answers, Answer::writeTo).groups(4, List.of(proviso), Proviso::writeTo);
+            }
+        }
+
+        static Answers readFrom(FieldReader in, ClockMap base) {
+            Proviso proviso =
+                    in.groups(4, 1, Proviso::readFrom).stream().findFirst().orElse(null);
+            return new Answers(
+                    in.values(proviso == null ? 1 : 3, MOST_ANSWERS, Answer::readFrom),
+                    in.value(2, from -> WireFields.readMap(base, from)),
+                    proviso);
         }
     }
 
@@ -304,10 +325,7 @@ public sealed interface StateMessage extends Message.Tagged {
             case 2 -> new RosterDigest(in.values(1, RosterDigest.BUCKETS, StateMessage::readBucket));
             case 3 -> new Listings(in.groups(1, MOST_NAMES, Listing::readFrom));
             case 4 -> new Unmet(Target.readFrom(in, base), in.numberUpTo(15, Integer.MAX_VALUE));
-            case 5 ->
-                new Answers(
-                        in.values(1, Answers.MOST_ANSWERS, Answer::readFrom),
-                        in.value(2, from -> WireFields.readMap(base, from)));
+            case 5 -> Answers.readFrom(in, base);
             case 6 -> new ShareMoved(in.value(1, from -> WireFields.bounded(ClockMap.readFrom(from))));
             case 7 -> new DepotsSought(in.values(1, Membership.MOST_DEPOTS, Clock::readWriter));
             case 8 -> new DepotFound(in.value(1, Clock::readWriter));

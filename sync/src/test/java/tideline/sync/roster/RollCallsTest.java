@@ -14,6 +14,7 @@ import tideline.sync.model.Role;
 import tideline.sync.wire.Answer;
 import tideline.sync.wire.Listing;
 import tideline.sync.wire.Member;
+import tideline.sync.wire.Proviso;
 import tideline.sync.wire.StateMessage.Answers;
 
 class RollCallsTest {
@@ -138,5 +139,31 @@ class RollCallsTest {
 
     private void awaits(String... names) {
         assertEquals(List.of(names), List.copyOf(calls.unanswered("depot-1", CALL)));
+    }
+
+    @Test
+    void anAnswerWithoutBlockedParcelsCountsOnlyWhileTheWriteThatTheyNeedIsLackingHereToo() {
+        ClockMap need = ClockMap.of(List.of(new Tag(1, 5)));
+        var proviso = new Proviso(need, List.of());
+        calls.offer("near", 1, new Answers(List.of(new Answer(CALL, 30, true)), ClockMap.EMPTY, proviso));
+        awaits("depot-2");
+
+        readable = need;
+        awaits("depot-2", "near");
+    }
+
+    @Test
+    void answersThatAPeerOnlyPassesOnDoNotFreeItsOwnFromItsParcels() {
+        ClockMap logged = ClockMap.of(List.of(new Tag(1, 5)));
+        var passedOn = new Answers(List.of(new Answer(CALL, 20, true)), logged);
+        for (int i = 0; i < 3; i++) {
+            calls.offer("near", 1, passedOn);
+        }
+        offerFromNear(1, ClockMap.of(List.of(new Tag(1, 9))));
+        calls.offer("near", 1, passedOn);
+
+        readable = logged;
+        calls.onTimer(_ -> true);
+        awaits("near");
     }
 }
