@@ -79,8 +79,8 @@ public final class GroupCommitter {
 
     private List<RemoteBatch> logging = List.of();
 
-    /** How many of the first requests were in a group that failed, and are now tried one at a time. */
-    private int suspects;
+    /** Halved when a group fails and doubled with each next one, so a request at fault costs the others few commits. */
+    private int mostRequests = MAX_EDITS;
 
     private boolean committing;
     private boolean tookBacklog;
@@ -267,7 +267,7 @@ public final class GroupCommitter {
         env.loop().offload(Lane.COMMIT, work, attempt -> {
             if (attempt instanceof UnshownDraft(var commit, long roomBytes) && result instanceof Drafted drafted) {
                 // No later tick may be shown before these, so nothing else is committed meanwhile.
-                suspects = 0;
+                mostRequests = MAX_EDITS;
                 refuse(takeRequests(), List.of(), roomBytes);
                 env.loop().schedule(RETRY_MILLIS, () -> conclude(result, () -> tryToShow(drafted.draft(), commit)));
                 return;
@@ -350,7 +350,7 @@ public final class GroupCommitter {
         LogWriter.Moment now = now();
         env.loop().offload(Lane.COMMIT, () -> tryToCopy(reissue, now), attempt -> {
             if (attempt instanceof NoRoom(long roomBytes)) {
-                suspects = 0;
+                mostRequests = MAX_EDITS;
                 refuse(takeRequests(), List.of(), roomBytes);
                 env.loop().schedule(RETRY_MILLIS, () -> copy(fork, reissue));
             } else if (attempt instanceof Committed(var commit)) {
@@ -522,9 +522,7 @@ public final class GroupCommitter {
         for (int i = 0; i < slice.size(); i++) {
             if (commit.outcomes().get(i) instanceof RemoteBatch.Logged logged) {
                 applier.add(logged.fresh(), logged.logEnd(), slice.get(i).backlog());
-                if (!slice.get(i).origin().isFromDepot()) {
-                    logged.fresh().forEach(block -> share.add(block.ranges().lastTags()));
-                }
+                share.add(logged, slice.get(i).origin());
             }
         }
         // Callbacks may start the next commit, so they come only once the applier has all of this one.
@@ -559,7 +557,7 @@ public final class GroupCommitter {
             group.getFirst().done().accept(new WriteOutcome.Failed(cause));
         } else {
             putBack(group, slice);
-            suspects = group.size();
+            mostRequests = Math.max(1, group.size() / 2);
         }
     }
 
@@ -577,16 +575,11 @@ public final class GroupCommitter {
     }
 
     private List<ClientRequest> takeRequests() {
-        while (suspects > 0) {
-            suspects--;
-            ClientRequest suspect = requests.remove();
-            if (!heavy.holdsBack(suspect)) {
-                return List.of(suspect);
-            }
-        }
+        int most = mostRequests;
+        mostRequests = Math.min(2 * most, MAX_EDITS);
         List<ClientRequest> group = new ArrayList<>();
         for (long edits = 0, bytes = 0; edits < MAX_EDITS && bytes < MAX_LOCAL_BYTES && !requests.isEmpty(); ) {
-            if (requests.element().isSalvaged() && !group.isEmpty()) {
+            if (group.size() == most || (requests.element().isSalvaged() && !group.isEmpty())) {
                 break;
             }
             ClientRequest next = requests.remove();

@@ -2,9 +2,11 @@ package tideline.sync.commit;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
 import tideline.sync.wire.ParcelMessage.Unsettled;
+import tideline.sync.wire.Peer;
 
 /**
  * Verified blocks from a peer, on their way into the log.
@@ -18,9 +20,9 @@ public record RemoteBatch(
     public interface Origin {
         boolean isClosed();
 
-        /** Whether another depot has logged them, and so has announced them already. */
-        default boolean isFromDepot() {
-            return false;
+        /** The depot that sent them, if one did. */
+        default @Nullable Peer depot() {
+            return null;
         }
 
         /** False if this replica made them or has taken them back from a damaged log. */

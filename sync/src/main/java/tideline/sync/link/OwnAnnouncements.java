@@ -84,7 +84,7 @@ public final class OwnAnnouncements {
         outbound.noteMapSent();
     }
 
-    /** A dialler's first map goes before it has seen the peer's, and a neighbour that believed it would give up its snapshot. */
+    /** A dialler's first map goes before it has seen the peer's, and a peer that believed it would put off a snapshot for its sake. */
     public void warnOfSnapshot() {
         if (!map.needsSnapshot() && peerNeedsSnapshot()) {
             sendMap(false);

@@ -1,6 +1,7 @@
 package tideline.sync.topology;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +116,18 @@ public final class DepotTree implements StreamTree {
         }
     }
 
+    /** No other depot lacks that backlog, so neither a turn nor slowness is a reason to leave the graft to others. */
+    @Override
+    public void askOneOf(List<Session> depots) {
+        graftOn(Collections.min(
+                depots,
+                Comparator.comparing((Session depot) -> !depot.link().isAnswering())
+                        .thenComparing(depot -> depot.heard().announcement().needsSnapshot())
+                        .thenComparing(slow::has)
+                        .thenComparingLong(depot -> depot.heard().roundTripMillis())));
+        env.changed();
+    }
+
     private @Nullable Session parentAmong(List<Session> sessions) {
         if (!env.isDepot()) {
             return sessions.isEmpty() ? null : sessions.getFirst();
@@ -202,14 +215,19 @@ public final class DepotTree implements StreamTree {
         }
         if (!candidates.isEmpty()) {
             candidates.sort(Comparator.comparing(Candidate::needsSnapshot).thenComparingLong(Candidate::sinceMillis));
-            Session chosen = candidates.getFirst().session();
-            long nowMillis = env.nowMillis();
-            grafts.add(chosen);
-            permit.noteAnotherSource();
-            chosen.tally().noteUseful(nowMillis);
-            nextGraftMillis = nowMillis + GRAFT_MILLIS;
-            reviewMillis = nowMillis + REVIEW_MILLIS;
+            graftOn(candidates.getFirst().session());
         }
+    }
+
+    private void graftOn(Session chosen) {
+        long nowMillis = env.nowMillis();
+        if (!grafts.contains(chosen)) {
+            grafts.add(chosen);
+        }
+        permit.noteAnotherSource();
+        chosen.tally().noteUseful(nowMillis);
+        nextGraftMillis = nowMillis + GRAFT_MILLIS;
+        reviewMillis = nowMillis + REVIEW_MILLIS;
     }
 
     /**

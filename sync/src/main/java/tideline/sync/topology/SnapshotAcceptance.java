@@ -11,6 +11,9 @@ import tideline.sync.roster.PeerDepots;
  * Decides whether to take a snapshot that a peer offers. An install raises a depot's cutoff, which forces a snapshot on each
  * of its trains in turn, so it first tries every hope of a delta.
  *
+ * <p>No hope lasts for ever. A depot for whose sake a snapshot is turned down is asked at once, and counts only until it has
+ * failed. The other waits are short, and go on from one link to the next.
+ *
  * <p>Snapshots come from depots, because a train's unsettled writes travel as parcels, and its other writes are at two
  * depots. A train's snapshot is taken only by a neighbour that lists no depot, or if no depot has those writes any more.
  */
@@ -21,20 +24,36 @@ final class SnapshotAcceptance {
     /** A depot that has just installed a snapshot has a cutoff above writes that are still on their way here. */
     private static final long DEPOT_LEAD_MILLIS = 5_000;
 
+    /** An offer is renewed every second, so this is several links' worth of waiting for other depots to dial. */
+    private static final int MOST_REFUSALS_FOR_LINKS = 8;
+
+    /** For a depot whose stream is wanted, but which cannot be sent a request. */
+    private static final long UNASKED_MILLIS = 10_000;
+
     private static final long REMEMBERED_MILLIS = 3_600_000;
+
+    /** One peer's offers since it last gave a delta. Its link may never last as long as the waits. */
+    private static final class Offers {
+        final long sinceMillis;
+        int refusalsForLinks;
+
+        Offers(long sinceMillis) {
+            this.sinceMillis = sinceMillis;
+        }
+    }
 
     private final Environment env;
     private final Dialler dialler;
     private final PeerDepots depots;
+    private final StreamTree tree;
+    private final Map<String, Offers> offersByName = new HashMap<>();
     private long firstUpMillis;
 
-    /** When each train was first turned down. Its link may never last as long as its wait. */
-    private final Map<String, Long> firstOfferedMillis = new HashMap<>();
-
-    SnapshotAcceptance(Environment env, Dialler dialler, PeerDepots depots) {
+    SnapshotAcceptance(Environment env, Dialler dialler, PeerDepots depots, StreamTree tree) {
         this.env = env;
         this.dialler = dialler;
         this.depots = depots;
+        this.tree = tree;
     }
 
     /** @param before the sessions that were up already */
@@ -42,44 +61,64 @@ final class SnapshotAcceptance {
         firstUpMillis = before.stream().anyMatch(Session::isDepot) ? firstUpMillis : env.nowMillis();
     }
 
+    void onInstalled() {
+        offersByName.clear();
+    }
+
     void onTimer(List<Session> sessions) {
-        if (!firstOfferedMillis.isEmpty()) {
-            firstOfferedMillis.values().removeIf(millis -> env.nowMillis() - millis > REMEMBERED_MILLIS);
+        if (!offersByName.isEmpty()) {
+            offersByName.values().removeIf(offers -> env.nowMillis() - offers.sinceMillis > REMEMBERED_MILLIS);
             sessions.stream()
                     .filter(session -> session.inbound().isTakingDelta())
-                    .forEach(session -> firstOfferedMillis.remove(session.link().name()));
+                    .forEach(session -> offersByName.remove(session.name()));
         }
     }
 
-    /** @param offeredMillis since when this peer has had nothing but a snapshot to offer */
+    /** @param offeredMillis since when this peer has had nothing but a snapshot to offer on this link */
     boolean accepts(Session offering, long offeredMillis, List<Session> sessions) {
         if (!env.isDepot()) {
             return offering.isDepot() || env.settings().peers().isEmpty();
         }
+        Offers offers = offersByName.computeIfAbsent(offering.name(), _ -> new Offers(offeredMillis));
+        if (mayBeAboutToLink() && offers.refusalsForLinks < MOST_REFUSALS_FOR_LINKS) {
+            offers.refusalsForLinks++;
+            return false;
+        }
+        long waitedMillis = env.nowMillis() - offers.sinceMillis;
         List<Session> others = sessions.stream()
                 .filter(other -> other != offering && other.isDepot())
                 .toList();
-        // A depot that this one does not list may be about to dial it.
-        boolean areAllLinked =
-                dialler.hasHeardFromAll() && depots.names().stream().allMatch(depots::isLinked);
-        if (!areAllLinked && env.nowMillis() - firstUpMillis < DepotTree.GRAFT_MILLIS) {
-            return false;
-        }
         if (offering.isDepot()) {
-            boolean mayBeOnTheirWay = !env.newest().isEmpty() && env.nowMillis() - offeredMillis < DEPOT_LEAD_MILLIS;
-            return others.stream()
+            List<Session> covering = others.stream()
                     .filter(other -> !other.heard().announcement().needsSnapshot())
-                    .noneMatch(other -> mayBeOnTheirWay || hasBacklog(other));
+                    .toList();
+            return !awaitsBacklogOf(covering)
+                    && (covering.isEmpty() || env.newest().isEmpty() || waitedMillis >= DEPOT_LEAD_MILLIS);
         }
-        long waitedMillis =
-                env.nowMillis() - firstOfferedMillis.merge(offering.link().name(), offeredMillis, Math::min);
-        return (depots.areAllInReach() || offering.inbound().isLastResort())
-                && (others.isEmpty() || waitedMillis >= TRAIN_LEAD_MILLIS)
-                && others.stream().noneMatch(this::hasBacklog);
+        return !awaitsBacklogOf(others)
+                && (depots.areAllInReach() || offering.inbound().isLastResort())
+                && (others.isEmpty() || waitedMillis >= TRAIN_LEAD_MILLIS);
+    }
+
+    /** A depot that this one does not list may be about to dial it. */
+    private boolean mayBeAboutToLink() {
+        return env.nowMillis() - firstUpMillis < DepotTree.GRAFT_MILLIS
+                && !(dialler.hasHeardFromAll() && depots.names().stream().allMatch(depots::isLinked));
+    }
+
+    /** If any of them is worth the wait, this sees to it that one is being asked. */
+    private boolean awaitsBacklogOf(List<Session> others) {
+        List<Session> hopes = others.stream().filter(this::mayGiveBacklog).toList();
+        if (!hopes.isEmpty() && hopes.stream().noneMatch(Session::isStreaming)) {
+            tree.askOneOf(hopes);
+        }
+        return !hopes.isEmpty();
     }
 
     /** One that has failed is not waited for. Its store may be damaged, and only a train able to refill it. */
-    private boolean hasBacklog(Session depot) {
-        return !depot.inbound().hasFailed() && depot.heard().deadlines().overdueWrite(env.nowMillis()) != null;
+    private boolean mayGiveBacklog(Session depot) {
+        return !depot.inbound().hasFailed()
+                && depot.heard().deadlines().overdueWrite(env.nowMillis()) != null
+                && depot.inbound().unaskedMillis() < UNASKED_MILLIS;
     }
 }

@@ -9,6 +9,9 @@ public interface StreamTree {
     /** Tells each session whether this end wants its streams. */
     void choose(List<Session> sessions);
 
+    /** A snapshot has been turned down for the sake of these depots' backlogs, and none of them streams. One must be asked. */
+    default void askOneOf(List<Session> depots) {}
+
     /** Called twice a second. */
     default void onTimer(List<Session> sessions) {}
 
