@@ -14,6 +14,11 @@ sealed interface Piece {
     /** Roughly, in the message. */
     double packedBytes();
 
+    /** Roughly. */
+    default long heapBytes() {
+        return this instanceof Filtered filtered ? filtered.excerpt().rawBytes() : logBytes();
+    }
+
     record Filtered(Excerpt excerpt, long logBytes, double packedBytes) implements Piece {}
 
     /** An unusually large block, of which nearly all is within the scope. */

@@ -23,11 +23,21 @@ record Round(
         long reach,
         @Nullable LackedWrites unsettled,
         @Nullable LogRead failure) {
-    /** A megabyte of log can decode to a gigabyte, and all of that may be within the scope. */
-    private static final long MOST_RAW_BYTES = 96 << 20;
+    /** A job's rows are counted as held before it starts, so a larger one could overshoot the room by too much. */
+    private static final long MOST_RAW_BYTES_A_JOB = 16 << 20;
 
-    /** Adds what it takes to {@code held}. Blocks. */
-    static Round of(LogRead result, long from, CausalContext held, Predicate<LackedWrites> isSettled, Log log) {
+    /**
+     * Adds what it takes to {@code held}. Blocks.
+     *
+     * @param mostRawBytes a megabyte of log can decode to a gigabyte, and all of that may be within the scope
+     */
+    static Round of(
+            LogRead result,
+            long from,
+            long mostRawBytes,
+            CausalContext held,
+            Predicate<LackedWrites> isSettled,
+            Log log) {
         if (!(result instanceof LogRead.Found read)) {
             return new Round(List.of(), from, from, null, result);
         }
@@ -39,7 +49,7 @@ record Round(
                 continue;
             }
             boolean isHeldUp = !isSettled.test(lacked);
-            if (isHeldUp || rawBytes > MOST_RAW_BYTES) {
+            if (isHeldUp || rawBytes > mostRawBytes) {
                 return new Round(
                         taken, firstLacked(from, read.next(), held, log), read.next(), isHeldUp ? lacked : null, null);
             }
@@ -50,20 +60,33 @@ record Round(
         return new Round(taken, read.next(), read.next(), null, null);
     }
 
+    static long rawBytesOf(List<LackedWrites> some) {
+        return some.stream().mapToLong(lacked -> lacked.block().rawBytes()).sum();
+    }
+
+    long logBytes() {
+        return writes.stream()
+                .mapToLong(lacked -> lacked.block().bytes().length)
+                .sum();
+    }
+
     boolean isCutShort() {
         return unsettled != null || failure != null || through < reach;
     }
 
-    /** Its writes, in parts of at least so many, apart from the last. */
+    /** Its writes, in parts of at least so many, apart from the last and those with many bytes. */
     List<List<LackedWrites>> inJobsOf(long leastWrites) {
         List<List<LackedWrites>> jobs = new ArrayList<>();
         long count = 0;
+        long rawBytes = 0;
         for (int from = 0, last = 0; last < writes.size(); last++) {
             count += writes.get(last).block().writeCount();
-            if (count >= leastWrites || last == writes.size() - 1) {
+            rawBytes += writes.get(last).block().rawBytes();
+            if (count >= leastWrites || rawBytes >= MOST_RAW_BYTES_A_JOB || last == writes.size() - 1) {
                 jobs.add(writes.subList(from, last + 1));
                 from = last + 1;
                 count = 0;
+                rawBytes = 0;
             }
         }
         return jobs;

@@ -14,6 +14,7 @@ import tideline.record.block.RowFilter;
 import tideline.sync.delta.SliceSource;
 import tideline.sync.host.Environment;
 import tideline.sync.model.ProtocolVersions;
+import tideline.sync.slice.SliceWorkers.Growth;
 import tideline.sync.slice.SliceWorkers.Place;
 import tideline.sync.wire.Peer;
 
@@ -31,8 +32,8 @@ final class Slicer implements SliceSource {
     /** A job filters at least this share of the shortest backlog, so that a live slice is usually one job. */
     private static final int JOBS_TO_A_BACKLOG = 3;
 
-    /** The rows of all the messages that are being made take about this share of the heap at most, so a crowd gets smaller slices. */
-    private static final int HEAP_ONE_IN = 10;
+    /** A round's rows take at most this share of the room, since the oldest message may go beyond the room by one round. */
+    private static final int ROOM_ONE_IN = 2;
 
     /** How much more a row takes on the heap than in a slice. */
     private static final int UNPACKED_GROWTH = 12;
@@ -162,6 +163,7 @@ final class Slicer implements SliceSource {
         private final Wanted wanted;
         private final Consumer<Outcome> then;
         private final SliceWorkers workers;
+        private final SliceWorkers.Holding holding;
         private final long mostBytes;
         private final List<Piece> pieces = new ArrayList<>();
         private long through;
@@ -172,9 +174,9 @@ final class Slicer implements SliceSource {
         Message(Wanted wanted, long mostBytes, Consumer<Outcome> then) {
             this.wanted = wanted;
             workers = wanted.isBacklog() ? backlogs : live;
-            workers.countMessages(1);
+            holding = workers.beginMessage();
             this.then = outcome -> {
-                workers.countMessages(-1);
+                holding.release();
                 then.accept(outcome);
             };
             this.mostBytes = mostBytes;
@@ -189,20 +191,25 @@ final class Slicer implements SliceSource {
                     * (env.tuning().readBytes() / 2.0);
             int bytes = (int) Math.ceil(Math.min(bytesForAllThreads, (mostBytes - packedBytes) / shareOfBytes));
             Supplier<LogRead> read = wanted.log().from(from, bytes);
-            workers.run(
+            long mostRawBytes = workers.roomBytes() / ROOM_ONE_IN;
+            workers.runReading(
                     placeAt(from),
-                    () -> Round.of(read.get(), from, wanted.held(), settling::isSettled, env.log()),
+                    new Growth(holding, bytes),
+                    () -> Round.of(read.get(), from, mostRawBytes, wanted.held(), settling::isSettled, env.log()),
                     this::onRead);
         }
 
         private void onRead(Round round) {
+            holding.add(round.logBytes());
             List<List<LackedWrites>> jobs = round.inJobsOf(env.tuning().liveWrites() / JOBS_TO_A_BACKLOG);
             List<List<Piece>> done = new ArrayList<>(Collections.nCopies(jobs.size(), List.of()));
             int[] left = {jobs.size()};
             long position = through;
             for (int i = 0; i < jobs.size(); i++) {
                 int job = i;
-                workers.runDecoding(placeAt(position), () -> filter(jobs.get(job), workers), filtered -> {
+                var growth = new Growth(holding, Round.rawBytesOf(jobs.get(job)));
+                workers.runDecoding(placeAt(position), growth, () -> filter(jobs.get(job), workers), filtered -> {
+                    holding.add(filtered.stream().mapToLong(Piece::heapBytes).sum());
                     done.set(job, filtered);
                     if (--left[0] == 0) {
                         onFiltered(round, done.stream().flatMap(List::stream).toList());
@@ -218,6 +225,7 @@ final class Slicer implements SliceSource {
         }
 
         private void onFiltered(Round round, List<Piece> more) {
+            holding.add(-round.logBytes());
             pieces.addAll(more);
             through = round.through();
             reach = Math.max(reach, round.reach());
@@ -234,8 +242,8 @@ final class Slicer implements SliceSource {
 
         private boolean isFullAfter(List<Piece> lastRound) {
             return packedBytes >= mostBytes
-                    || packedBytes * UNPACKED_GROWTH * workers.messages()
-                            >= (double) env.host().heapBytes() / HEAP_ONE_IN
+                    || packedBytes * UNPACKED_GROWTH * workers.messages() >= workers.roomBytes()
+                    || workers.isFull()
                     || logBytes >= (long) MOST_READS * env.tuning().readBytes()
                     || !Piece.fitOneBlock(
                             Stream.concat(pieces.stream(), lastRound.stream()).toList());
