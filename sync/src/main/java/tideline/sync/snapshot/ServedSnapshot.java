@@ -17,6 +17,8 @@ final class ServedSnapshot {
     private final long writes;
     private final boolean isWhole;
     private final ChunkSource chunks;
+    private final long madeMillis;
+    private boolean hasAdvancedTaker;
     private int senders;
     private long usedMillis;
 
@@ -27,6 +29,7 @@ final class ServedSnapshot {
         this.writes = env.causalContext(scope.base()).countMissing(scope.map());
         this.isWhole = needsWhole(env.causalContext(scope.base()));
         this.chunks = chunks;
+        madeMillis = env.nowMillis();
         usedMillis = env.nowMillis();
     }
 
@@ -96,6 +99,16 @@ final class ServedSnapshot {
 
     void noteProgress() {
         usedMillis = env.nowMillis();
+    }
+
+    /** A taker has been sent a key that it can go on from, or the end. */
+    void noteAdvance() {
+        hasAdvancedTaker = true;
+    }
+
+    /** Whether it is so old, and giving it up now would not undo all that it has done. */
+    boolean hasHadTurnOf(long millis) {
+        return hasAdvancedTaker && env.nowMillis() - madeMillis >= millis;
     }
 
     boolean isBeingTaken() {

@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tideline.base.budget.HeapShare;
 import tideline.base.disk.Disk;
 import tideline.clock.CausalContext;
@@ -61,6 +62,9 @@ public final class SnapshotPool {
 
     private static final int READS_ON_HEAP = 16;
 
+    /** While others wait for such a place, its takers keep it for this long. They go on from their last key at their next turn. */
+    private static final long TURN_MILLIS = 5_000;
+
     /** A stream that needs a snapshot. */
     interface Taker extends SharedBase.Receiver {
         /** Empty unless it goes on with a transfer that was interrupted. */
@@ -93,6 +97,9 @@ public final class SnapshotPool {
     private boolean starting;
     private boolean diskIsFull;
 
+    /** Whether the first of those waiting has found no room for a spool, on the disk or on the heap. */
+    private boolean awaitsPlace;
+
     public SnapshotPool(Environment env, PeerDepots depots, Confirmations confirmations) {
         shared = new SharedWithPeerDepots(env, depots, confirmations);
         this.env = env;
@@ -107,6 +114,12 @@ public final class SnapshotPool {
     public void onTimer(boolean isFull) {
         shared.onTimer();
         diskIsFull = isFull;
+        if (awaitsPlace && !waiting.isEmpty() && onHeap().count() >= MOST_ON_HEAP) {
+            onHeap().filter(snapshot -> snapshot.isAbandoned() || snapshot.hasHadTurnOf(TURN_MILLIS))
+                    .findFirst()
+                    .ifPresent(snapshot -> snapshot.chunks().abandon());
+        }
+        awaitsPlace = false;
         int idle = 0;
         for (ServedSnapshot snapshot : List.copyOf(snapshots.reversed())) {
             // One that the log has left behind is finished for its takers, who can then share the next. Cut short, each
@@ -237,6 +250,7 @@ public final class SnapshotPool {
                 snapshots.stream().anyMatch(snapshot -> snapshot.isCutShort() && snapshot.isUnusedFor(0));
         if (!waiting.isEmpty()
                 && !starting
+                && !awaitsPlace
                 && !isFreeingRoom
                 && snapshots.stream().noneMatch(ServedSnapshot::isBeingMade)) {
             starting = true;
@@ -280,15 +294,15 @@ public final class SnapshotPool {
                 base, fromKey, knownClocks, takers.getFirst().peer().scope());
         long id = env.host().random().nextLong();
         String fileName = SpooledChunks.FILE_PREFIX + Long.toHexString(id);
-        boolean mayUseHeap = snapshots.stream()
-                        .filter(snapshot -> snapshot.chunks().isOnHeap())
-                        .count()
-                < MOST_ON_HEAP;
+        boolean mayUseHeap = onHeap().count() < MOST_ON_HEAP;
         boolean isFull = diskIsFull;
         Supplier<Spool> spools = () -> openSpool(fileName, mayUseHeap, isFull);
-        env.offloadRetryable(Lane.BULK, MAKING, () -> open(spools, request), opened -> {
+        Supplier<Optional<Opened>> attempt =
+                () -> mayUseHeap || hasRoomOnDisk(isFull) ? Optional.of(open(spools, request)) : Optional.empty();
+        env.offloadRetryable(Lane.BULK, MAKING, attempt, opened -> {
             starting = false;
-            if (opened.orElse(null) instanceof Opened(var reader, var spool)) {
+            awaitsPlace = opened.filter(Optional::isEmpty).isPresent();
+            if (opened.flatMap(found -> found).orElse(null) instanceof Opened(var reader, var spool)) {
                 env.report(new ReplicaEvent.ScanBegun(takers.getFirst().peer().name()));
                 var scope = new ServedSnapshot.Scope(reader.base(), reader.map(), fromKey, request.ranges());
                 add(id, scope, new SpooledChunks(env, reader, spool), takers);
@@ -304,6 +318,16 @@ public final class SnapshotPool {
         takers.stream()
                 .filter(taker -> made.suits(taker.held(), taker.peer().scope()))
                 .forEach(taker -> give(made, taker));
+    }
+
+    private Stream<ServedSnapshot> onHeap() {
+        return snapshots.stream().filter(snapshot -> snapshot.chunks().isOnHeap());
+    }
+
+    /** For a spool of a few chunks. */
+    private boolean hasRoomOnDisk(boolean isFull) {
+        return !isFull
+                && env.storage().disk().usableBytes() / 2 >= 4L * env.tuning().readBytes();
     }
 
     private Opened open(Supplier<Spool> spools, SnapshotRequest request) {

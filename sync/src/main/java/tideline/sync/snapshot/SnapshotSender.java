@@ -135,6 +135,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
                 && custody.keepsParcelsOf(snapshot.scope().map())) {
             // The peer installs nothing before this message, and so holds no unsettled write without its parcel.
             phase = new Serving(snapshot, Step.ALL_SENT);
+            snapshot.noteAdvance();
             noteSnapshotSent();
             // A delta follows.
             leaveQueue(true);
@@ -242,6 +243,7 @@ public final class SnapshotSender extends StreamSender<Integer> implements Snaps
             peer.send(new Chunk(
                     stream(), snapshot.isComplete() ? snapshot.chunks().count() : 0, chunk.bytes()));
             if (chunk.completeBefore() instanceof byte[] key) {
+                snapshot.noteAdvance();
                 peer.send(new KeyReached(stream(), key));
             }
             pump();
