@@ -127,7 +127,7 @@ public final class NeighbourTree implements StreamTree {
         if (watch.check(depot.heard().announcement().newest()) instanceof String problem) {
             blocklist.avoid(parent.upstream().root());
             phase = leave(problem);
-        } else if (!parent.mayBeBottleneckOf(env.name(), liveWrites)) {
+        } else if (!parent.mayBeBottleneckOf(env, depot.heard().deadlines().overdueWrite(env.nowMillis()) != null)) {
             trial.restart();
         } else if (trial.isDue(depot.heard().missingFromMap())) {
             env.report(new ReplicaEvent.Following(null, parent.name() + " is slow, so trying this train's own link"));

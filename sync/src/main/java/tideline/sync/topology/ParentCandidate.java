@@ -77,12 +77,15 @@ record ParentCandidate(Session session, TreePlace place, Upstream upstream) {
     /**
      * Whether this child should try its own link if it is getting on slowly. A backlog on the link between the two is
      * its own affair. For one at the root, the first child tries on behalf of the whole tree.
+     *
+     * @param isBehindDepot whether its depot's writes are overdue. A few large writes can take as long as any backlog.
      */
-    boolean mayBeBottleneckOf(String child, long liveWrites) {
+    boolean mayBeBottleneckOf(Environment env, boolean isBehindDepot) {
         boolean isFirstChildOfRoot =
-                upstream.path().size() == 1 && place.children().indexOf(child) == 0;
-        return session.backlogWrites() > liveWrites
-                || (isFirstChildOfRoot && (upstream.backlog() > 0 || upstream.uploading()));
+                upstream.path().size() == 1 && place.children().indexOf(env.name()) == 0;
+        return session.backlogWrites() > env.tuning().liveWrites()
+                || (isBehindDepot && isSecondsAhead(env.nowMillis()))
+                || (isFirstChildOfRoot && (isBehindDepot || upstream.backlog() > 0 || upstream.uploading()));
     }
 
     /**
