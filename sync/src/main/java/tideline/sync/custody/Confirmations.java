@@ -53,6 +53,8 @@ public final class Confirmations {
     /** With any that damage has taken from the log. */
     private final ClockMap confirmedAtStart;
 
+    private final TickSet unsettledAtStart = new TickSet();
+
     /** What each linked depot keeps of the unsettled writes. One that links again is asked afresh, since it may be empty. */
     private final Map<Peer, TickSet> keptByDepot = new LinkedHashMap<>();
 
@@ -97,6 +99,7 @@ public final class Confirmations {
         mayOweLostWrites = !lost.lost().isEmpty();
         confirmedAtStart = confirmed;
         this.unsettled = unsettled;
+        unsettledAtStart.add(unsettled.all());
         this.parked = parked;
         this.forks = forks;
         this.claims = claims;
@@ -286,16 +289,20 @@ public final class Confirmations {
         return isClaimed(tag) && (lastCopy == null || isClaimed(lastCopy));
     }
 
-    /** The writes, whoever made them, that some depot is known to hold. A train without neighbours has others' from no one else. */
+    /** The writes, whoever made them, that some depot is known to hold. */
     public Predicate<Tag> onDepots() {
         CausalContext logged = env.causalContext(env.newest());
         CausalContext own = env.causalContext(confirmed);
-        CausalContext others = env.settings().hasNeighbours() ? env.causalContext(heldByDepots) : logged;
+        CausalContext vouched = env.causalContext(heldByDepots);
+        // A train without neighbours gets others' writes only from depots, but it may have had some before this start.
+        Predicate<Tag> cameFromDepot = tag -> !env.settings().hasNeighbours()
+                && logged.covers(tag)
+                && !(unsettledAtStart.contains(tag) && unsettled.all().contains(tag));
         return env.isDepot()
                 ? logged::covers
                 : tag -> env.name().equals(env.lineage().writerOf(tag.clock()))
                         ? own.covers(tag) && isOnPeer(tag)
-                        : others.covers(tag);
+                        : vouched.covers(tag) || cameFromDepot.test(tag);
     }
 
     private boolean isClaimed(Tag tag) {
@@ -443,12 +450,19 @@ public final class Confirmations {
 
     /** Likewise for a train. Most trains come back lacking something, so only what this one may have confirmed is in doubt. */
     public void keepOnlyAtTrain(Copies copies) {
-        String train = copies.holder().name();
-        CausalContext held = copies.writes();
-        claims.limitWithheld(peer -> peer.name().equals(train), held);
-        ClockMap before = byPeer.getOrDefault(train, ClockMap.EMPTY);
+        keepOnlyAt(copies.holder().name(), copies.writes());
+    }
+
+    /** On a depot: an operator has said that this member's disk is gone for good. */
+    public void forgetRetired(String member) {
+        keepOnlyAt(member, env.causalContext(ClockMap.EMPTY));
+    }
+
+    private void keepOnlyAt(String member, CausalContext held) {
+        claims.limitWithheld(peer -> peer.name().equals(member), held);
+        ClockMap before = byPeer.getOrDefault(member, ClockMap.EMPTY);
         if (!held.covers(before) || !held.covers(unattributed)) {
-            byPeer.remove(train);
+            byPeer.remove(member);
             unattributed = unattributed.meet(held);
             CausalContext elsewhere = held.copy();
             byPeer.values().forEach(elsewhere::add);

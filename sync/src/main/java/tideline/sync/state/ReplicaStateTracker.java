@@ -46,6 +46,7 @@ public final class ReplicaStateTracker {
     private final Share share;
     private final AwaitedWrites awaitedWrites;
     private final WaitLog waitLog;
+    private final Retirements retirements;
     private final SleepDetector sleep;
 
     /** The worst first. */
@@ -61,6 +62,7 @@ public final class ReplicaStateTracker {
 
     private boolean relaysWrites;
     private boolean awaitsWiderScope;
+    private boolean hasCaughtUpWithDepot;
     private boolean cannotRecordLinks;
     private @Nullable ReplicaState reported;
     private @Nullable Long currentAsOfMillis;
@@ -80,6 +82,7 @@ public final class ReplicaStateTracker {
         sleep = new SleepDetector(env.loop());
         awaitedWrites = new AwaitedWrites(env, memory);
         waitLog = new WaitLog(env);
+        retirements = new Retirements(memory.roster(), confirmations);
     }
 
     /** From any thread, as are the next two. */
@@ -127,8 +130,9 @@ public final class ReplicaStateTracker {
         pending = Stream.concat(pending.stream(), Stream.of(SCOPE)).toList();
     }
 
-    boolean isCurrentButForItsScope() {
-        return due().allMatch(SCOPE::equals);
+    /** Whether it has caught up with a depot that could refill it. What that depot lacks or cannot reach does not matter. */
+    boolean couldBeRefilled() {
+        return hasCaughtUpWithDepot && due().noneMatch(each -> each.state() == RESTORING || each.equals(FORK));
     }
 
     public StateMemory memory() {
@@ -221,6 +225,9 @@ public final class ReplicaStateTracker {
         sleep.onTimer();
         memory.onTimer(around);
         awaitedWrites.onTimer();
+        if (env.isDepot()) {
+            retirements.review();
+        }
         waitLog.note(waitingFor());
     }
 
@@ -265,6 +272,8 @@ public final class ReplicaStateTracker {
         }
         if (awaitsWiderScope) {
             waits.add(SCOPE);
+            hasCaughtUpWithDepot =
+                    !cannotRecordLinks && around.depots().stream().anyMatch(this::hasCaughtUpWith);
         }
         waits.sort(Comparator.comparingInt(each -> WORST_FIRST.indexOf(each.state())));
         pending = waits;
@@ -275,6 +284,15 @@ public final class ReplicaStateTracker {
 
         boolean hasCaughtUp = memory.backlogs().all().stream().noneMatch(target -> around.isLinked(target.holder()));
         relaysWrites = memory.isBootstrapped() && !isCutOff() && (relaysWrites || hasCaughtUp);
+    }
+
+    private boolean hasCaughtUpWith(LinkedPeer depot) {
+        return depot.state().hasGivenCompleteMap()
+                && depot.isAnswering()
+                && !depot.isRestoring()
+                && !depot.mayHoldOnlyTags()
+                && !depot.mayBeUnableToServe()
+                && !depot.callsThisStranded();
     }
 
     private Stream<Pending> due() {

@@ -26,7 +26,7 @@ public final class WiderScope {
     public void onTimer(BooleanSupplier depotHoldsCover) {
         // A busy train always has some unsent write. The outbox keeps those, but a long backlog goes faster from the
         // log.
-        if (!state.isCurrentButForItsScope()) {
+        if (!state.couldBeRefilled()) {
             writtenEarlier = confirmations.written();
         } else if (confirmations.isSafe(writtenEarlier) && depotHoldsCover.getAsBoolean()) {
             replaceStore.run();
