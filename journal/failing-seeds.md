@@ -43,7 +43,7 @@ The other seeds were 60 with `--store`. c194340f has the code of release 0.5.0. 
 | 645188385882 | `--files` | The only depot kept a file of 57 bytes that no record refers to. Its one train had an unsent file that had rotted. We suspect that this holds reclaiming up, and did not confirm it. No data was lost. | no |
 | 414300872991 | `--scopes` | **A false `current`** among 13 depots, from heartbeats that had queued ([N856](bugs/N856-current-without-a-restarted-depots-write.md)). It is mended. | no |
 | 58623767974 | | A reverted depot stays `restoring`, perhaps by the mend of [N855](bugs/N855-image-of-a-roll-call-ends-the-wait-for-own-writes.md). | no |
-| 414300872645, 414300874745 | `--scopes` | A slice had a row outside the scope. The audit allows that in [stored ranges](stored-ranges.md), but by reading, `Block.isSplit` does not recognise them once they have been trimmed. We did not confirm that. | no |
+| 414300872645, 414300874745, 290515105609 | `--scopes` | A slice had a row outside the scope. The audit allows that in [stored ranges](stored-ranges.md), but did not recognise them once the train had trimmed them, as a trace of the third seed showed. It now allows just the rows that it saw a depot send in such a block. | no |
 | 609390178595 | | A restoring train was still taking its backlog after a minute under load, and converged afterwards. We read only its last state. | no |
 | 733825646412 | `--scopes` | One train was empty and had no link when the audit looked. It looks like the next seed, which we did not confirm. | no |
 | 356751516599 | `--scopes --damage` | The audit was mistaken. | no |

@@ -136,9 +136,12 @@ public final class StorageAudit {
                 .filter(number -> !Ledger.isForked(ledger.write(number).key())));
         WriteSet wanted = ledger.within(store.scope(), certain);
         ledger.requireWithin(wanted, rows, "a slice lacks writes within the scope");
-        // A slice from before this start may be of a scope that has since been narrowed. A split one has whole ranges.
-        if (firstPosition + numbers.size() >= endAtStart && !slice.isSplit()) {
-            ledger.requireWithin(rows.within(certain), wanted, "a slice has writes outside the scope");
+        // A slice from before this start may be of a scope that has since been narrowed. Stored ranges are sent whole.
+        if (firstPosition + numbers.size() >= endAtStart) {
+            ledger.requireWithin(
+                    rows.within(certain).minus(ledger.sentAsStoredTo(name)),
+                    wanted,
+                    "a slice has writes outside the scope");
         }
         covered.numbers().forEach(numbers::add);
         inLog = inLog.plus(covered);

@@ -39,6 +39,7 @@ public final class Ledger {
     }
 
     private final List<Entry> entries = new ArrayList<>();
+    private final Map<String, WriteSet> sentAsStored = new HashMap<>();
     private final Map<Tag, Integer> numbers = new HashMap<>();
     private final Map<Long, Clock> clocks = new HashMap<>();
 
@@ -345,5 +346,14 @@ public final class Ledger {
             claims.add(ancestry);
         }
         return WriteSet.union(claims);
+    }
+
+    /** A depot has sent a scoped train these rows as stored ranges. Once the train has trimmed a block, it no longer shows that. */
+    public void noteSentAsStored(String train, WriteSet rows) {
+        sentAsStored.merge(train, rows, WriteSet::plus);
+    }
+
+    public WriteSet sentAsStoredTo(String train) {
+        return sentAsStored.getOrDefault(train, WriteSet.EMPTY);
     }
 }

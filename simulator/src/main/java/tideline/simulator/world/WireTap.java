@@ -80,7 +80,7 @@ final class WireTap {
                 sentHeaders = new HeaderCoder();
             }
             case Message.Writes writes ->
-                sentHeaders.restore(writes.blocks()).forEach(block -> checkIsMissing(Block.parse(block)));
+                sentHeaders.restore(writes.blocks()).stream().map(Block::parse).forEach(this::noteSent);
             case Message.Offer _ ->
                 Violation.unless(
                         !(isOnTrain && isToTrain) || hasEndWithoutDepot,
@@ -202,6 +202,14 @@ final class WireTap {
     private void checkUnsent(long said) {
         int unsent = isOnTrain ? process.saved().minus(ledger.onDepot()).size() : 0;
         Violation.unless(said >= unsent, "%d writes are said to be unsent, but no depot has %d", said, unsent);
+    }
+
+    private void noteSent(Block block) {
+        checkIsMissing(block);
+        if (block.isSplit()) {
+            ledger.noteSentAsStored(
+                    peerName, WriteSet.of(block.writes().stream().mapToInt(ledger::numberOf)));
+        }
     }
 
     /** A depot with many trains may leave a train's own few writes in a block that they all share. */
