@@ -33,3 +33,7 @@ A request that cancels more than about 800,000 totals on the default heap must b
 ## What is left
 
 The marks of a blind write are made by the replica that admits it, and are not counted or split.
+
+## A wrong audit
+
+With the simulator's tiny thresholds nearly every reset is now drafted, and `--store --counters --seed 766022783716` failed. An increment had arrived while the reset was being drafted. A draft leaves such a write as concurrent, but the audit of sums took all that was shown at the draft's end for what it had read. It now demands that a reset cancels exactly what it read, which is the same as before for any other write.

@@ -57,6 +57,7 @@ public final class Ledger {
     private WriteSet onSecondDisk = WriteSet.EMPTY;
     private WriteSet onDepot = WriteSet.EMPTY;
     private WriteSet loggedByDepot = WriteSet.EMPTY;
+    private final Map<Integer, WriteSet> passedDrafts = new HashMap<>();
     private WriteSet settled = WriteSet.EMPTY;
     private WriteSet heldWithoutOutbox = WriteSet.EMPTY;
 
@@ -74,6 +75,16 @@ public final class Ledger {
             entries.add(new Entry(write, writer, past));
             past = past.plus(entries.size() - 1);
         }
+    }
+
+    /** Notes the writes that came while a draft was being made. Its writes follow them, but have not read them. */
+    public void notePassed(List<Write> drafted, WriteSet passed) {
+        drafted.forEach(write -> passedDrafts.put(numberOf(write.tag()), passed));
+    }
+
+    /** The part of a write's past that it has read. */
+    public WriteSet readBy(int number) {
+        return pastOf(number).minus(passedDrafts.getOrDefault(number, WriteSet.EMPTY));
     }
 
     public void opened(Clock clock) {

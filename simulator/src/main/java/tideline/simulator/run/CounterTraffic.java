@@ -210,7 +210,7 @@ final class CounterTraffic {
                 && reset.write >= 0
                 && increment.write >= 0
                 && surviving.contains(reset.write)
-                && fleet.ledger().pastOf(reset.write).contains(increment.write);
+                && fleet.ledger().readBy(reset.write).contains(increment.write);
     }
 
     /** It meets the other clients' values of every type, and their indexes. Only the usual audits judge the outcome. */

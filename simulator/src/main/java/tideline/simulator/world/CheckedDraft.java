@@ -90,6 +90,7 @@ final class CheckedDraft implements Draft {
         ReadAudit.requireSameEffect(writes, wanted, seen);
         ReadAudit.requireSameEffect(writes, wanted, before);
         fleet.ledger().propose(writes, writer, before.writes());
+        fleet.ledger().notePassed(writes, before.writes().minus(seen.writes()));
         fleet.milestones().countIf(!before.writes().equals(seen.writes()), Milestone.WRITES_PASSED_A_DRAFT);
         fleet.milestones().countIf(writes.size() > edits.size(), Milestone.DRAFT_CAME_IN_SHARES);
         return finished;
