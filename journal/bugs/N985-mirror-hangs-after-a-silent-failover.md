@@ -14,7 +14,7 @@ Its only limit was a socket timeout of 30 minutes, which emptying a large table 
 
 ## Mend
 
-While a statement lasts, `SessionWatch` asks every 15 s over a second connection whether the session still exists, and aborts it if not, or if the server is out of reach. `PostgresMirrorIT.aLiveMirrorLeavesADatabaseThatHasGoneWithoutAWord` shows it.
+While a statement lasts, `SessionWatch` asks every 15 s over a second connection whether the session still exists ([N861](N861-watch-aborts-a-healthy-session.md) says how), and aborts it if not, or if the server is out of reach. `PostgresMirrorIT.aLiveMirrorLeavesADatabaseThatHasGoneWithoutAWord` shows it.
 
 | option | verdict |
 |---|---|

@@ -27,10 +27,9 @@ final class PostgresAddress {
 
     /** @throws IllegalArgumentException without repeating the URL, which may have a password */
     PostgresAddress(String jdbcUrl, Map<String, String> environment) {
-        this.jdbcUrl = jdbcUrl;
         // Its warnings repeat the URL. Whatever matters is also thrown.
         driver.getParentLogger().setLevel(Level.OFF);
-        if (!driver.acceptsURL(jdbcUrl)) {
+        if (!(Driver.parseURL(jdbcUrl, null) instanceof Properties inUrl)) {
             throw new IllegalArgumentException(
                     "the database's URL must be like jdbc:postgresql://host:5432/database?user=name");
         }
@@ -38,17 +37,31 @@ final class PostgresAddress {
         defaults.setProperty("loginTimeout", "30");
         defaults.setProperty("tcpKeepAlive", "true");
         environment.forEach(this::take);
+        if (inUrl.containsKey("ssl")) {
+            // The driver takes that for verify-full, but only if it is given no mode.
+            defaults.remove("sslmode");
+        }
+        defaults.putAll(requireNonNull(Driver.parseURL(jdbcUrl, defaults)));
         // Given an authority, libpq checks the server's certificate in this mode too, and the driver does not.
         if (defaults.containsKey("sslrootcert")) {
             defaults.replace("sslmode", "require", "verify-ca");
         }
+        if ("system".equals(defaults.get("sslrootcert"))) {
+            throw new IllegalArgumentException(
+                    "the mirror needs the database's authority as a file, and not as 'system'");
+        }
+        // Its parameters would overrule those above.
+        this.jdbcUrl = jdbcUrl.split("\\?", 2)[0];
+    }
+
+    Properties settings() {
+        return (Properties) defaults.clone();
     }
 
     /** @param patience how long the database may be silent */
     Connection connect(Duration patience) throws SQLException {
-        var properties = new Properties();
-        properties.putAll(defaults);
-        properties.setProperty("socketTimeout", Long.toString(patience.toSeconds()));
+        Properties properties = settings();
+        properties.putIfAbsent("socketTimeout", Long.toString(patience.toSeconds()));
         return requireNonNull(driver.connect(jdbcUrl, properties));
     }
 

@@ -1,10 +1,9 @@
 package tideline.mirror;
 
+import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 
 /**
@@ -13,8 +12,6 @@ import java.time.Duration;
  */
 final class SessionWatch {
     private static final Duration PERIOD = Duration.ofSeconds(15);
-    private static final String SESSIONS =
-            "SELECT pid || ' ' || extract(epoch FROM backend_start) AS id FROM pg_stat_activity";
 
     interface Call<T> {
         T run() throws SQLException;
@@ -22,15 +19,16 @@ final class SessionWatch {
 
     private final PostgresAddress database;
     private final Connection watched;
-    private final String id;
+
+    /** The session holds it for as long as it lasts. Any role may ask for a lock, where not every one may list sessions. */
+    private final long lock = new SecureRandom().nextLong();
 
     SessionWatch(PostgresAddress database, Connection watched) throws SQLException {
         this.database = database;
         this.watched = watched;
-        try (Statement statement = watched.createStatement();
-                ResultSet own = statement.executeQuery(SESSIONS + " WHERE pid = pg_backend_pid()")) {
-            own.next();
-            this.id = own.getString(1);
+        try (PreparedStatement statement = watched.prepareStatement("SELECT pg_advisory_lock(?)")) {
+            statement.setLong(1, lock);
+            statement.execute();
         }
     }
 
@@ -59,8 +57,8 @@ final class SessionWatch {
     private boolean mayBeAlive() {
         try (Connection second = database.connect(PERIOD);
                 PreparedStatement statement =
-                        second.prepareStatement("SELECT 1 FROM (" + SESSIONS + ") AS live WHERE id = ?")) {
-            statement.setString(1, id);
+                        second.prepareStatement("SELECT 1 WHERE NOT pg_try_advisory_xact_lock(?)")) {
+            statement.setLong(1, lock);
             return statement.executeQuery().next();
         } catch (SQLException e) {
             // A server that refuses one more connection may still be working for the first.

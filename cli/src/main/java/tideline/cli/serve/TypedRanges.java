@@ -14,7 +14,7 @@ public final class TypedRanges {
 
     /** A plain space is taken as part of an id only between words, and if the second cannot start a range, as in "Line 12". */
     private static final Pattern DOUBTFUL =
-            Pattern.compile("(?<!\\\\)((?! )" + ODD + "|(?<=/|\\.\\.) | (?= |\\.\\.|\\*|[a-z][a-z0-9_-]*(/| |$)))");
+            Pattern.compile("(?<!\\\\)((?! )" + ODD + "|(?<=/|\\.\\.) | (?=$| |\\.\\.|\\*|[a-z][a-z0-9_-]*(/| |$)))");
 
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?=" + ODD + ")");
 
@@ -28,7 +28,7 @@ public final class TypedRanges {
     public static List<String> parse(String flag, List<String> values) {
         List<String> ranges = values.stream()
                 .flatMap(value -> Arrays.stream(value.split(",")))
-                .map(text -> parseOne(flag, text.replaceAll("^ +|(?<!\\\\) +$", "")))
+                .map(text -> parseOne(flag, text.contains("/") ? text.stripLeading() : text.strip()))
                 .toList();
         if (ranges.isEmpty() && !values.isEmpty()) {
             throw new IllegalArgumentException(flag + " needs a range, such as defects/D020..D039");

@@ -14,7 +14,7 @@ class TypedRangesTest {
     void commasSeparateRangesWithOrWithoutSpaces() {
         assertEquals(
                 List.of("defects/D020..D039", "alerts", "stock/Line 1..Line 4", "*"),
-                TypedRanges.parse("--scope", List.of("defects/D020..D039,alerts , stock/Line 1..Line 4 ,", "*")));
+                TypedRanges.parse("--scope", List.of("defects/D020..D039,alerts , stock/Line 1..Line 4,", "*")));
     }
 
     @ParameterizedTest
@@ -30,6 +30,7 @@ class TypedRangesTest {
                 "defects/D020 .. D039",
                 "defects/D020.. D039",
                 "defects/ D020",
+                "defects/Line 1 ",
                 "defects/D020\u00a0",
                 "defects/D020\u200b"
             })

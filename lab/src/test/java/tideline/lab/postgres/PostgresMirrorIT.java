@@ -340,6 +340,25 @@ class PostgresMirrorIT {
         }
     }
 
+    @Test
+    void aSlowStatementIsLeftAloneEvenIfItsRoleMayNotListSessions() throws Exception {
+        postgres.run("CREATE ROLE owner; CREATE ROLE crew LOGIN IN ROLE owner; ALTER ROLE crew SET role = owner;"
+                + " GRANT CREATE ON DATABASE postgres TO owner");
+        String url = postgres.url().replace("user=postgres", "user=crew");
+        client.write(Edit.put("notes", "1", Map.of()));
+        try (var mirror = new MirrorProcess(fleet.folder(), url, fleet.replicas(), "--scope", "notes")) {
+            TableCheck.awaitCheckpoint(postgres, mirror);
+            postgres.run("ALTER TABLE notes ADD CHECK (pg_sleep(20)::text = '') NOT VALID");
+
+            client.write(Edit.put("notes", "2", Map.of()));
+
+            while (postgres.run("SELECT 1 FROM notes WHERE id = '2'").isEmpty()) {
+                assertFalse(mirror.output().contains("Trying again"), mirror.output());
+                pause(mirror);
+            }
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"PGSSLMODE, verify-full, 1, does not support SSL", "PGSSLCRL, list.pem, 2, cannot honour PGSSLCRL"})
     void aDemandForTlsIsNeverIgnored(String variable, String value, int exitCode, String reason) throws Exception {
