@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import tideline.clock.Stamps;
 import tideline.clock.Tag;
+import tideline.record.EntryTicks;
 import tideline.record.Field;
 import tideline.record.Replaced;
 import tideline.record.Write;
@@ -32,7 +33,11 @@ public record FittedWrites(List<Write> writes, List<Tag> tags) {
                     ? write.replaces()
                     : renumbered(write.replaces(), given.getFirst().tag(), tags);
             int firstCopy = writes.size();
-            for (List<Replaced> share : sharesOf(replaces)) {
+            List<List<Replaced>> shares = sharesOf(replaces);
+            if (firstCopy > 0) {
+                writes.set(firstCopy - 1, EntryTicks.before(writes.getLast(), shares.size()));
+            }
+            for (List<Replaced> share : shares) {
                 Tag tag = new Tag(write.tag().clock(), given.getFirst().tag().tick() + writes.size());
                 long stamp = Stamps.plus(write.stamp(), writes.size() - tags.size());
                 var copy = new Write(

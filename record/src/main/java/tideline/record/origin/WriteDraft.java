@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import tideline.base.budget.HeapShare;
 import tideline.clock.Tag;
 import tideline.record.Edit;
+import tideline.record.EntryTicks;
 import tideline.record.Replaced;
 import tideline.record.Write;
 import tideline.record.block.FittedWrites;
@@ -84,6 +85,9 @@ public final class WriteDraft {
                         : List.of();
                 Write write = RecordEdits.writeOf(
                         copy.edit(), new Tag(clock, firstTick + made), stamps[made], share, sparing[i]);
+                write = i + 1 < edits.size()
+                        ? EntryTicks.before(write, copies.get(i + 1).size())
+                        : write;
                 out.accept(number == 0 || copy.repeated().isEmpty() ? write : write.asRepeatOf(copy.repeated()));
             }
             tags.add(new Tag(clock, firstTick + made - 1));

@@ -10,6 +10,7 @@ import java.util.List;
 import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.record.Edit;
+import tideline.record.EntryTicks;
 import tideline.record.Field;
 import tideline.record.HistoryKeys;
 import tideline.record.Merge;
@@ -20,7 +21,7 @@ import tideline.server.api.json.JsonOutput;
 import tideline.server.api.json.RecordWriter;
 
 /**
- * The record that describes one write. It is saved in the same commit and one tick earlier, so whoever shows the write has
+ * The record that describes one write. It is saved in the same commit and just before it, so whoever shows the write has
  * its entry. Its fields are the members that a batch line would have, and its own user and time are the write's.
  */
 public final class HistoryEntries {
@@ -41,7 +42,7 @@ public final class HistoryEntries {
         // The copy of a stranded or forked entry has a tag that says nothing about its write's.
         Tag own = entry.tag().clock() != original.clock() && lineage.knows(original.clock()) ? original : entry.tag();
         json.writeStartObject();
-        json.writeStringField("tag", lineage.format(new Tag(own.clock(), own.tick() + 1)));
+        json.writeStringField("tag", lineage.format(new Tag(own.clock(), own.tick() + EntryTicks.in(entry.body()))));
         for (String member : MEMBERS) {
             for (Field field : entry.body()) {
                 if (field.name().equals(member)) {
