@@ -11,7 +11,7 @@ A store shows a record that it lacks just as it shows one that does not exist. A
 | May a read say that something does not exist? | `PartialAnswers.absence`. |
 | Which rules apply? | `RuleDirectory`, which no longer takes a store without rules for a fleet without them. |
 
-`UnheldRecordsTest` is the product as a table: 36 kinds of request against ten states of a train's store. After the tunnel it checks that every append-only record has its first values, and that every saved write has its history entry. All ten columns failed before the change.
+`UnheldRecordsTest` is the product as a table: 37 kinds of request against ten states of a train's store. After the tunnel it checks that every append-only record has its first values, and that every saved write has its history entry. All ten columns failed before the change.
 
 ## Options
 

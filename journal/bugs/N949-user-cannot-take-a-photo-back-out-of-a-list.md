@@ -14,7 +14,7 @@ Ann kept a photo's reference in an array of her own record, which keeps its byte
 
 ## Mend
 
-`NestedReferences` finds references at any depth, and both sides use it. One without the other would let a user plant a reference in an array, and then lift it. `FileRightsTest` has both. It used to expect 200 for planting another's reference in an array, and now expects 403.
+`NestedReferences` finds references at any depth, and both sides use it. One without the other would let a user plant a reference in an array, and then lift it. `FileRightsTest` has both. It used to expect 200 for planting another's reference in an array, and now expects 403. A tester then got 500 for a name with half a surrogate pair, which the library's parser of bytes refuses, so the value is parsed as characters.
 
 A user's write now costs a search for `sha256:` in each array and object. A user must move a reference into a list before the file is replaced, or in the same write.
 

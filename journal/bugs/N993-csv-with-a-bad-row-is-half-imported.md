@@ -14,7 +14,7 @@ The check of the whole file knew nothing of the collection's rules, so only the 
 
 ## Mend
 
-`ImportCheck` asks the replica once for each collection's rules and the token's rights, and judges every record with the replica's own code during that first reading. In an append-only collection it also reads each id, at the cost of a request for each. `ImportAtReplicaTest` has both rules.
+`ImportCheck` asks the replica once for each collection's rules and the token's rights, and judges every record with the replica's own code during that first reading. In an append-only collection it also finds the ids that exist, 250 to a request. We first asked for each id by itself, and a tester's 30,000 rows took 101 s in place of 9. `ImportAtReplicaTest` has both rules.
 
 A dry run at the replica would have needed a new call, and sent the file twice.
 

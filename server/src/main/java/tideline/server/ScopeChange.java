@@ -85,6 +85,9 @@ final class ScopeChange {
     static void replaceRetired(Config config, DataFolder folder) throws IOException {
         Path retired = folder.log().resolveSibling("log.retired");
         if (SavedScope.load(config.data()) instanceof SavedScope saved && saved.isRetired()) {
+            // First, since the new log needs room for the lineage, of which the store has a copy.
+            FileTrees.delete(folder.store());
+            FileTrees.delete(folder.indexes());
             if (Files.notExists(retired)) {
                 Files.move(folder.log(), retired, StandardCopyOption.ATOMIC_MOVE);
             }
@@ -95,8 +98,6 @@ final class ScopeChange {
                 Log.open(log, new Lineage(), LogLimits.of(Long.MAX_VALUE, Long.MAX_VALUE))
                         .close();
             }
-            FileTrees.delete(folder.store());
-            FileTrees.delete(folder.indexes());
             Files.deleteIfExists(folder.runs());
             new FileDisk(folder.store()).syncFolder();
             new SavedScope(saved.logged(), saved.shown(), false).save(config.data());

@@ -143,6 +143,23 @@ class ScopeChangeTest {
     }
 
     @Test
+    void theOldStoreMakesRoomBeforeTheNewLogTakesAny() throws Exception {
+        startCurrent("a");
+        train.close();
+        Path folder = dir.resolve("train-1");
+        new SavedScope(scope("a"), scope("a"), true).save(folder);
+        // It is as if the disk had no room for the new log.
+        Files.move(folder.resolve("log"), folder.resolve("log.retired"));
+        Files.createDirectories(folder.resolve("log/memo/in-the-way"));
+
+        assertThrows(StartupException.class, () -> start("a b"));
+        assertFalse(Files.exists(folder.resolve("store/CURRENT")));
+        FileTrees.delete(folder.resolve("log"));
+        startCurrent("a b");
+        assertAgreesWithDepot("a b");
+    }
+
+    @Test
     void aScopeFileThatTheDiskWillNotReadStopsNothing() throws Exception {
         startCurrent("a");
         train.close();

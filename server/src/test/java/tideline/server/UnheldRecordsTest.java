@@ -60,6 +60,7 @@ class UnheldRecordsTest {
             404 421 503 404 503 503 503 503 404 503  GET    plain/old/files/n?allow_partial=true
             200 421 503 200 503 503 503 503 200 503  GET    plain?prefix=r
             200 200 200 200 503 503 503 503 200 503  GET    plain?within=scope
+            200 200 200 200 503 503 200 200 200 200  GET    plain?within=scope&allow_partial=true
             200 421 503 200 503 503 503 503 200 503  QUERY  plain/old
             404 404 404 404 503 503 503 503 ... 503  GET    /v1/users/ann?allow_partial=true
             404 404 404 404 503 503 503 503 ... 503  GET    /v1/users/ann/tokens?allow_partial=true

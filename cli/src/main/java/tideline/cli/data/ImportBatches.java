@@ -144,6 +144,11 @@ final class ImportBatches {
         }
     }
 
+    /** For a record that is left out. The fleet may have it already, and lack only its files. */
+    void supplyFilesOf(Edit record) {
+        files.supply(List.of(record));
+    }
+
     /** Two values of one field are a conflict only if they are saved apart. */
     void addSalvaged(Origin origin, String text, Edit edit) {
         Set<String> names = edit.body() instanceof Json body ? body.members().keySet() : Set.of();

@@ -31,7 +31,9 @@ final class ImportCheck {
 
     private record Reach(RangeSet writable, RangeSet held) {}
 
-    private record Demands(@Nullable RecordSchema schema, boolean isAppendOnly) {}
+    /** @param unchangeable null unless the collection is append-only */
+    private record Demands(
+            @Nullable RecordSchema schema, @Nullable ExistingIds unchangeable) {}
 
     private final Tideline replica;
     private final Map<String, Demands> byCollection = new HashMap<>();
@@ -69,10 +71,10 @@ final class ImportCheck {
             return null;
         }
         Demands demands = byCollection.computeIfAbsent(put.collection(), this::askRules);
-        if (demands.isAppendOnly() && parts.size() > 1) {
+        if (demands.unchangeable() != null && parts.size() > 1) {
             return nameOf(put) + " is too large for one write, and its collection is append-only";
         }
-        if (demands.isAppendOnly() && exists(put)) {
+        if (demands.unchangeable() instanceof ExistingIds ids && ids.contains(new Key(put.collection(), put.id()))) {
             return nameOf(put) + " exists, and its collection is append-only";
         }
         if (!(demands.schema() instanceof RecordSchema schema)) {
@@ -105,28 +107,16 @@ final class ImportCheck {
                     rules.schema() instanceof Json schema
                             ? new RecordSchema(schema.toString().getBytes(UTF_8))
                             : null,
-                    rules.appendOnly());
+                    rules.appendOnly() ? new ExistingIds(replica.withinScope().records(collection, Json.class)) : null);
         } catch (Refused refused) {
             requireOfOlderRelease(refused);
-            return new Demands(null, false);
+            return new Demands(null, null);
         }
     }
 
     /** Release 0.4.0 has no such calls, and no users, scopes or rules. */
     private static void requireOfOlderRelease(Refused refused) {
         if (refused.status() != 404) {
-            throw refused;
-        }
-    }
-
-    private boolean exists(Edit put) {
-        try {
-            return replica.records(put.collection(), Json.class).get(put.id()).isPresent();
-        } catch (Refused refused) {
-            if (refused.status() == 503) {
-                // A restoring replica does not say that it lacks a record, and takes the put.
-                return false;
-            }
             throw refused;
         }
     }

@@ -233,6 +233,7 @@ public final class ImportCommand extends DataCommand {
         }
         if (check.faultIn(line.edit(), parts) instanceof String fault) {
             leaveOut(origin, fault);
+            batches.supplyFilesOf(line.edit());
         } else {
             withConflicts += line.hasConflicts() ? 1 : 0;
             batches.add(origin, parts);

@@ -21,7 +21,7 @@ import tideline.files.content.FileId;
 
 /**
  * An export has the references to files, and not their bytes. This finds the imported references whose bytes the fleet lacks,
- * and copies those from the replica that made the export, if it is given one. For one thread at a time.
+ * and copies those from the replica that made the export, if it is given one. Thread-safe.
  */
 final class ImportedFiles {
     private record Holder(String collection, String id, String field, FileReference file) {
@@ -62,20 +62,40 @@ final class ImportedFiles {
     }
 
     private void supply(Holder holder) {
-        if (source == null) {
-            noteMissing(holder, "neither this replica nor a depot in its reach has it");
-            return;
-        }
-        FileField original = holder.in(source).ifStill("\"" + holder.file().hash() + "\"");
-        Upload.Source bytes = () -> original.open()
-                .orElseThrow(() -> new FileNotFoundException("that replica's record has no such file"))
-                .bytes();
         try {
-            holder.in(replica)
-                    .put(Upload.of(bytes, holder.file().bytes(), holder.file().type()));
+            if (!isStillHeld(holder)) {
+                return;
+            }
+            if (source == null) {
+                noteMissing(holder, "neither this replica nor a depot in its reach has it");
+            } else {
+                copy(holder, source);
+            }
         } catch (Refused | UncheckedIOException failure) {
             noteMissing(holder, "it could not be copied: " + failure.getMessage());
         }
+    }
+
+    /** A later line, or another client, may have changed the field. */
+    private boolean isStillHeld(Holder holder) {
+        return replica.records(holder.collection(), Json.class)
+                .get(holder.id())
+                .map(record -> record.body().members().get(holder.field()))
+                .filter(value -> value.toString().contains(holder.file().hash()))
+                .isPresent();
+    }
+
+    /** On the condition of the file's own ETag, an upload makes no write. */
+    private void copy(Holder holder, Tideline from) {
+        String etag = "\"" + holder.file().hash() + "\"";
+        Upload.Source bytes = () -> holder.in(from)
+                .ifStill(etag)
+                .open()
+                .orElseThrow(() -> new FileNotFoundException("that replica's record has no such file"))
+                .bytes();
+        holder.in(replica)
+                .put(Upload.of(bytes, holder.file().bytes(), holder.file().type())
+                        .ifUnchanged(etag));
     }
 
     private void noteMissing(Holder holder, String reason) {

@@ -21,12 +21,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tideline.cli.TidelineCommand;
+import tideline.client.Edit;
 import tideline.client.Endpoint;
 import tideline.client.FileField;
 import tideline.client.Json;
 import tideline.client.Range;
 import tideline.client.Records;
 import tideline.client.Rules;
+import tideline.client.Tag;
 import tideline.client.Tideline;
 import tideline.client.Upload;
 import tideline.record.range.Scope;
@@ -74,9 +76,13 @@ class ImportAtReplicaTest {
         assertEquals(List.of(), ids());
 
         defects.putRules(new Rules(null, true, false));
+        connect(depot)
+                .write(IntStream.range(0, 900)
+                        .mapToObj(n -> Edit.put("defects", "D" + n + "x", Map.of()))
+                        .toList());
         defects.put("D5900", Json.parse("{}"));
         assertFailed("'defects/D5900' exists", importCsv(depot, rows));
-        assertEquals(List.of("D5900"), ids());
+        assertEquals(901, ids().size());
     }
 
     @Test
@@ -153,6 +159,35 @@ class ImportAtReplicaTest {
             assertEquals("image/jpeg", copy.type());
         }
         assertEquals(0, importLines(depot, export).exitCode());
+    }
+
+    @Test
+    void copyingAFileUndoesNoLaterLineAndWorksInAnAppendOnlyCollection() throws Exception {
+        Server old = start("depot-2", Role.DEPOT, Scope.ALL);
+        List<String> lines = new ArrayList<>();
+        for (String id : List.of("D1", "D2", "D3")) {
+            FileField.Uploaded photo = defectsAt(old).file(id, "photo").put(Upload.of(id.getBytes(UTF_8), "image/png"));
+            lines.add(record(id, Json.of(Map.of("photo", photo.file())).toString()));
+        }
+        String later = "{'op':'delete','collection':'defects','id':'D1'}\n" + record("D2", "{'photo':'withdrawn'}");
+
+        assertEquals(
+                0,
+                importLines(depot, lines.get(0) + lines.get(1) + later, "--files-from", urlOf(old))
+                        .exitCode());
+        assertEquals(List.of("D2"), ids());
+        assertEquals(
+                "{\"photo\":\"withdrawn\"}",
+                defects.get("D2").orElseThrow().body().toString());
+
+        defects.putRules(new Rules(null, true, false));
+        assertFailed("is missing", importLines(depot, lines.get(2)));
+        Tag signed = defects.get("D3").orElseThrow().tag();
+        assertFailed("'defects/D3' exists", importLines(depot, lines.get(2), "--files-from", urlOf(old)));
+        try (FileField.Content copy = defects.file("D3", "photo").open().orElseThrow()) {
+            assertEquals("D3", new String(copy.bytes().readAllBytes(), UTF_8));
+        }
+        assertEquals(signed, defects.get("D3").orElseThrow().tag());
     }
 
     private static void assertFailed(String words, Ended ended) {

@@ -142,7 +142,7 @@ public final class HttpApi implements Handler {
         var changeFeeds = new ChangeFeeds(replica, name, replica::confirmed, feedEpochs, subscribers, spools);
         var statusCalls = new StatusCalls(replica, files, scope, metrics);
         var fileReads = new FileReads(files, spools, reads, replica.storage().lineage());
-        var fileWrites = new FileWrites(replica, files, writes);
+        var fileWrites = new FileWrites(replica, files, reads, writes);
         var fleetCalls = new FleetCalls(replica);
         var userReads = new UserReads(replica, reads, scheduler);
         var userWrites = new UserWrites(replica, rights, writes);

@@ -83,8 +83,11 @@ public final class ScopeCheck {
      * @param takesKeptPart the same, for the part that is held while the scope is being widened
      */
     RangeSet narrow(RangeSet ranges, Predicate<RangeSet> takesPart, Predicate<RangeSet> takesKeptPart) {
-        Scope held = status.get().held();
-        if (!held.equals(scope) && !held.stored().contains(ranges)) {
+        Holdings now = status.get();
+        Scope held = now.held();
+        // Only while it takes a restart for more to be held. That ends every stream, whose ranges are fixed as it
+        // opens.
+        if (now.isChanging() && held.equals(now.filling()) && !held.stored().contains(ranges)) {
             RangeSet kept = ranges.intersect(held.chosen());
             if (!kept.isEmpty() && takesKeptPart.test(kept)) {
                 return kept;

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Limit;
 import tideline.base.budget.LimitExceededException;
 import tideline.clock.Tag;
@@ -26,6 +29,7 @@ import tideline.server.api.call.FeatureGate;
 import tideline.server.api.json.InputChecks;
 import tideline.server.api.json.JsonOutput;
 import tideline.server.api.records.BodyParser;
+import tideline.server.api.records.RecordReads;
 import tideline.server.api.records.RecordWrites;
 import tideline.server.http.Problem;
 import tideline.server.http.Quota;
@@ -43,11 +47,13 @@ public final class FileWrites {
 
     private final BlockingReplica replica;
     private final BlockingFiles files;
+    private final RecordReads reads;
     private final RecordWrites writes;
     private final FeatureGate level;
     private final Quota underWay = new Quota(Limit.UPLOADS);
 
-    public FileWrites(BlockingReplica replica, BlockingFiles files, RecordWrites writes) {
+    public FileWrites(BlockingReplica replica, BlockingFiles files, RecordReads reads, RecordWrites writes) {
+        this.reads = reads;
         this.replica = replica;
         this.files = files;
         this.writes = writes;
@@ -75,9 +81,7 @@ public final class FileWrites {
         }
         if (precondition instanceof Precondition.Unchanged(var etags)
                 && etags.stream().allMatch(etag -> etag.contains(FileReference.HASH_PREFIX))) {
-            throw new Problem(
-                    412,
-                    "Nothing was saved, because If-Match has a file's ETag. An upload takes the ETag of the record.");
+            return putBack(key, field, etags, peerTimeout, call);
         }
         Function<String, Edit> setting = value -> InputChecks.replacing(
                 new Edit(Op.PATCH, merge, key, List.of(Field.of(field, value)), resolves, precondition),
@@ -97,12 +101,81 @@ public final class FileWrites {
         String reference = new FileReference(id, type).toJson();
         Edit edit = setting.apply(reference);
         Tag tag = isOnlyHashed ? writes.findUpload(edit, call, noRoom()) : save(edit, id, call);
-        return JsonOutput.object(
-                peerTimeout == null || awaitOnPeer(tag, id, peerTimeout, request) ? 200 : 202, json -> {
-                    json.writeStringField("tag", replica.storage().lineage().format(tag));
-                    json.writeFieldName("file");
-                    json.writeRawValue(reference);
-                });
+        return answer(peerTimeout == null || awaitOnPeer(tag, id, peerTimeout, request), tag, reference);
+    }
+
+    /**
+     * An upload on the condition of a file's own ETag brings back that file's bytes, and makes no write. So it cannot undo a
+     * later change, and it works in an append-only collection.
+     */
+    private Response putBack(Key key, String field, Set<String> etags, @Nullable Duration peerTimeout, Call call)
+            throws IOException {
+        Request request = call.request();
+        call.scope().require(key);
+        Referred referred = referredIn(key, field, call);
+        if (referred == null
+                || etags.stream()
+                        .noneMatch(etag -> etag.contains(referred.file().id().toString()))) {
+            throw notThatFile();
+        }
+        FileId id;
+        request.join(underWay);
+        try {
+            id = receive(request, request.declaredBytes(FileId.MAX_BYTES, TOO_LARGE));
+        } finally {
+            request.release(underWay.places());
+        }
+        boolean isKept =
+                id.equals(referred.file().id()) && !call.authorisation().isWithdrawn();
+        files.endUpload(id, isKept);
+        if (!isKept) {
+            call.authorisation().require();
+            throw notThatFile();
+        }
+        boolean isDone = peerTimeout == null
+                || files.awaitOnPeer(
+                        id,
+                        System.nanoTime() + peerTimeout.toNanos(),
+                        () -> request.clientHasGone() || request.isConnectionWanted());
+        return answer(isDone, referred.tag(), referred.file().toJson());
+    }
+
+    private record Referred(FileReference file, Tag tag) {}
+
+    private @Nullable Referred referredIn(Key key, String field, Call call) throws IOException {
+        try {
+            return reads.inRecord(
+                            key,
+                            replica.state(),
+                            call,
+                            (_, record) -> record.body().stream()
+                                    .filter(value -> value.name().equals(field))
+                                    .map(value -> FileReference.parse(Objects.requireNonNull(value.json())))
+                                    .filter(Objects::nonNull)
+                                    .map(file -> new Referred(file, record.tag()))
+                                    .findAny())
+                    .orElse(null);
+        } catch (Problem problem) {
+            if (problem.status() == 404) {
+                return null;
+            }
+            throw problem;
+        }
+    }
+
+    private static Problem notThatFile() {
+        return new Problem(
+                412,
+                "Nothing was saved, because If-Match has a file's ETag, and the field or these bytes are not that file."
+                        + " An upload that replaces a file takes the ETag of the record.");
+    }
+
+    private Response answer(boolean isDone, Tag tag, String reference) {
+        return JsonOutput.object(isDone ? 200 : 202, json -> {
+            json.writeStringField("tag", replica.storage().lineage().format(tag));
+            json.writeFieldName("file");
+            json.writeRawValue(reference);
+        });
     }
 
     private static FileId hash(Request request, long declaredBytes) throws IOException {

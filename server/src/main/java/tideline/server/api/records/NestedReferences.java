@@ -1,6 +1,7 @@
 package tideline.server.api.records;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -10,7 +11,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
@@ -42,7 +42,9 @@ final class NestedReferences {
         List<FileId> found = new ArrayList<>();
         Deque<Integer> starts = new ArrayDeque<>();
         var namesFile = new BitSet();
-        try (JsonParser parser = JSON.createParser(json)) {
+        // As characters, since the parser of bytes refuses a name with half a surrogate pair, which a body may have.
+        String text = new String(json, UTF_8);
+        try (JsonParser parser = JSON.createParser(text.toCharArray())) {
             while (parser.nextToken() instanceof JsonToken token) {
                 if (token == JsonToken.START_OBJECT) {
                     starts.push(offsetOf(parser));
@@ -51,7 +53,8 @@ final class NestedReferences {
                 } else if (token == JsonToken.END_OBJECT) {
                     int start = starts.pop();
                     if (namesFile.get(start)
-                            && FileReference.parse(Arrays.copyOfRange(json, start, offsetOf(parser) + 1))
+                            && FileReference.parse(text.substring(start, offsetOf(parser) + 1)
+                                            .getBytes(UTF_8))
                                     instanceof FileReference reference) {
                         found.add(reference.id());
                     }
@@ -64,6 +67,6 @@ final class NestedReferences {
     }
 
     private static int offsetOf(JsonParser parser) {
-        return Math.toIntExact(parser.currentTokenLocation().getByteOffset());
+        return Math.toIntExact(parser.currentTokenLocation().getCharOffset());
     }
 }

@@ -10,11 +10,13 @@ import tideline.base.budget.LimitExceededException;
 import tideline.record.Edit;
 import tideline.record.Field;
 import tideline.record.Key;
+import tideline.record.Merge;
 import tideline.record.Merged;
 import tideline.record.Op;
 import tideline.record.Precondition;
 import tideline.record.entry.StoredRecord;
 import tideline.record.origin.TrialRecord;
+import tideline.record.update.UpdatedFields;
 import tideline.server.http.Problem;
 import tideline.store.api.View;
 
@@ -22,10 +24,16 @@ import tideline.store.api.View;
  * Holds the edits of one request against their collections' rules. Each is tried as if those before it had been saved, and a
  * schema judges each record as its last edit leaves it, since all are saved at one instant.
  *
+ * @param updated of the store
  * @param requireTime is run often, and throws to end the check
  * @param requireSize is told the bytes of each record before it is merged or parsed, and may throw too
  */
-record RuleCheck(Map<String, CollectionRules> rules, View view, Runnable requireTime, LongConsumer requireSize) {
+record RuleCheck(
+        Map<String, CollectionRules> rules,
+        View view,
+        UpdatedFields updated,
+        Runnable requireTime,
+        LongConsumer requireSize) {
     /** An edit's own condition has failed, which its client must hear before any rule. */
     static final class UnmetCondition extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -77,11 +85,24 @@ record RuleCheck(Map<String, CollectionRules> rules, View view, Runnable require
     private void admit(List<Integer> places, List<Edit> edits) {
         Edit last = edits.get(places.getLast());
         Key key = last.key();
-        if (places.stream().map(edits::get).anyMatch(rulesOf(key)::readsRecordFor)) {
+        if (places.stream().map(edits::get).anyMatch(rulesOf(key)::readsRecordFor) || mayMeetChanges(last)) {
             tryOut(key, places, edits);
         } else if (last.op() == Op.PUT) {
             blaming(places.getLast(), () -> requireValid(key, last.fields()));
         }
+    }
+
+    /** A put leaves its own body, unless it leaves a conflicting counter or set, which then applies to the new value. */
+    private boolean mayMeetChanges(Edit edit) {
+        if (edit.op() != Op.PUT
+                || edit.merge() != Merge.KEEP
+                || !updated.mayHave(edit.key().collection())) {
+            return false;
+        }
+        StoredRecord held = view.find(edit.key());
+        requireSize.accept(held.sizeBytes());
+        return held.visible(edit.key()) instanceof Merged record
+                && !record.conflicts().isEmpty();
     }
 
     private void tryOut(Key key, List<Integer> places, List<Edit> edits) {

@@ -109,7 +109,8 @@ public final class RuledWrites {
     private List<Edit> admit(
             List<Edit> edits, Map<String, CollectionRules> rules, Runnable requireTime, LongConsumer requireSize) {
         try (View view = replica.storage().store().view()) {
-            return new RuleCheck(rules, view, requireTime, requireSize).admit(edits);
+            return new RuleCheck(rules, view, replica.storage().store().updatedFields(), requireTime, requireSize)
+                    .admit(edits);
         }
     }
 

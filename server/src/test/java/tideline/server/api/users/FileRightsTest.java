@@ -44,7 +44,8 @@ class FileRightsTest {
                 .expect(403);
         ann.call("POST", "/v1/batch", line.formatted("D025") + line.formatted("D026"))
                 .expect(403);
-        for (String nest : List.of("{'inside':%s}", "[%s]", "[" + "9".repeat(999) + ",{'é':[1, %s]}]")) {
+        for (String nest :
+                List.of("{'inside':%s}", "[%s]", "[{'\\ud83d':1},%s]", "[" + "9".repeat(999) + ",{'é':[1, %s]}]")) {
             ann.put(OWN, "{'kept':" + nest.replace("%s", secret) + "}").expect(403);
         }
         ann.put(OWN, "{'photo':" + secret + "}").expect(403);
@@ -54,7 +55,8 @@ class FileRightsTest {
     @Test
     void aUserTakesAFileBackOutOfAList() throws Exception {
         String first = upload(ann, OWN, "first");
-        ann.call("PATCH", OWN, "{'earlier':[{'é':1, 'file': " + first + " }]}").expect(200);
+        ann.call("PATCH", OWN, "{'earlier':[{'é😀':1, '\\ud83d':2, 'file': " + first + " }]}")
+                .expect(200);
         upload(ann, OWN, "better");
 
         ann.call("PATCH", OWN, "{'photo':" + first + "}").expect(200);

@@ -82,6 +82,17 @@ class RulesTest {
     }
 
     @Test
+    void aPutIsJudgedWithTheConflictingCounterThatItLeaves() throws Exception {
+        depot.call("POST", record, "{'$inc':{'n':90}}").expect(200);
+        depot.put(record + "?replaces=", "{'n':'none'}").expect(200);
+        setRules("{'schema':{'properties':{'n':{'maximum':100}}}}").expect(200);
+
+        assertRefused(depot.put(record, "{'n':50}"), "'maximum'");
+        depot.put(record, "{'n':10}").expect(200);
+        assertEquals(100, depot.get(record).json().at("/body/n").asInt());
+    }
+
+    @Test
     void aRecordIsJudgedAsItsLastLineLeavesIt() throws Exception {
         setRules(STOCK).expect(200);
         depot.call("POST", "/v1/batch", line("put", "{'note':'first part'}") + line("patch", "{'bolts':1}"))
