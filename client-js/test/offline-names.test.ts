@@ -108,6 +108,24 @@ test("one edit is one line, which an append-only collection takes", patiently, a
   assert.deepEqual((await office.get("J1"))?.body, { status: "open", bolts: 1 });
 });
 
+test(
+  "a delete of a record that the tablet has never fetched is refused, unless it is its own",
+  patiently,
+  async (t) => {
+    const crew = await railway.tabletFor(t, depot);
+    await crew.jobsAt(depot).put("K1", { status: "open" });
+    const tab = await crew.open(undefined, { scope: [`${crew.name}/J`] });
+    assert.equal(await tab.evaluate(() => failureOf(jobs.delete("K1"))), "Refused 421");
+    await tab.evaluate(() => Promise.all([jobs.put("K2", { status: "open" }), jobs.delete("K2")]));
+    await untilStatus(tab, { pending: 0 });
+    assert.equal(await crew.jobsAt(depot).count(), 1);
+
+    crew.wifi.leadTo(undefined);
+    await crew.open(tab);
+    assert.equal(await tab.evaluate(() => failureOf(jobs.delete("K1"))), "Refused 503");
+  },
+);
+
 test("a removal waits for a replica that shows its value, also after a resync", patiently, async (t) => {
   const crew = await railway.tabletFor(t, depot);
   const office = crew.jobsAt(depot);

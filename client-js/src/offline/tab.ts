@@ -7,9 +7,10 @@ import type { FileReference, Tag } from "../types.js";
 import type { Access } from "./access.js";
 import { type Intent, writeOf } from "./changes.js";
 import { same } from "./collation.js";
-import { type RecordKey, textOf } from "./edit.js";
+import { type RecordKey, textOf, type Write } from "./edit.js";
 import type { Replica } from "./follower.js";
 import { enqueue } from "./queue.js";
+import { covers, spanOfId } from "./ranges.js";
 import { MAX_FILE_BYTES } from "./shelf.js";
 import type { LocalStore } from "./store.js";
 import { after, type Version, versionOf } from "./view.js";
@@ -57,6 +58,7 @@ export class Tab {
       const bases = [...byRecord.values()].map((all) => ({ all, seen: this.#seenBy(all) }));
       if (!bases.length) return;
       const writes = bases.map(({ all, seen }) => writeOf(all, seen.record));
+      writes.forEach((write) => this.#requireKnownIfDeleted(write));
       const edit = await enqueue(this.store, writes, file);
       writes.forEach((write, i) => this.seen.set(textOf(write), after(bases[i]!.seen, { edit, write })));
     });
@@ -97,6 +99,16 @@ export class Tab {
   async #refresh() {
     await Promise.all([this.store.refresh(), this.access.noticeRotation()]);
     this.requireUnlocked();
+  }
+
+  /** A delete of a record that the tablet has never fetched would remove nothing, and pass for delivered. */
+  #requireKnownIfDeleted({ op, collection, id, basis }: Write) {
+    const { wantedScope, synced } = this.store.header;
+    const isIn = (scope: string[] = []) => covers(scope, collection, spanOfId(id));
+    if (op !== "delete" || basis.tags.length || basis.lastEdit || isIn(synced?.scope)) return;
+    throw isIn(wantedScope)
+      ? new Refused(503, "Nothing was saved, because this tablet has yet to fetch the record that it is to delete.")
+      : new Refused(421, "Nothing was saved, because a tablet can delete only the records in its scope.");
   }
 
   #seenBy(intents: Intent[]): Version {
