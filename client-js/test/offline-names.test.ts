@@ -149,6 +149,24 @@ test("a removal waits for a replica that shows its value, also after a resync", 
   assert.deepEqual([(await office.get("J1"))?.body, await office.get("J2")], [{ parts: [] }, undefined]);
 });
 
+test("a choice between conflicts waits for a train that lacks them, while a new value goes", patiently, async (t) => {
+  const crew = await railway.tabletFor(t, depot);
+  const office = crew.jobsAt(depot);
+  radio.leadTo(undefined);
+  for (const status of ["open", "unsafe"]) await office.patch("J1", { status }, { replaces: [] });
+  await office.put("J2", { status: "open" });
+  const tab = await crew.open();
+  crew.wifi.leadTo(train);
+  await tab.evaluate(async () => {
+    await jobs.resolve((await jobs.get("J1"))!, "status", "fixed");
+    await jobs.patch("J2", { status: "unsafe" });
+  });
+  await untilQueue(tab, "queued", "saved");
+  await railway.settle();
+  await untilStatus(tab, { pending: 0 });
+  assert.deepEqual(await valuesOf(office, "J1"), { status: ["fixed"] });
+});
+
 test("a patch that a train refuses for lack of its record waits until the train has it", patiently, async (t) => {
   const crew = await railway.tabletFor(t, depot);
   const office = crew.jobsAt(depot);

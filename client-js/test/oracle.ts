@@ -68,7 +68,7 @@ export class Oracle {
     const at = (field: string) => next.get(field) ?? next.set(field, { shown: [], rivals: [] }).get(field)!;
     const entry = (field: string, value: string) => `${act.id} ${field} ${value}`;
     const take = (field: string, values: string[]) => {
-      const isSoft = !removed.length && !Object.keys(pulls).length;
+      const isSoft = !settles && !removed.length && !Object.keys(pulls).length;
       for (const value of values) this.#values.get(entry(field, value))!.takers.push({ act, isSoft });
     };
     const bring = (field: string, brought: unknown) => {
