@@ -48,3 +48,4 @@ A sync with `tags` lists the tags of a counter or a set twice. A question about 
 
 - While a `$pull` is pending, it hides a new addition of the same member. A delete or a set that is made in that time names that addition too.
 - A tab that is frozen during the few milliseconds of a change to the store holds up the other tabs until it thaws.
+- A new value that goes after five seconds leaves the value that it should have replaced as a conflict. An outside checker with no allowance for that reported such a value in two of its first ten runs. One was a `resolve`, which now waits as a removal does.
