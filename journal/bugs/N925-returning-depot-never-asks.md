@@ -23,6 +23,7 @@ These are all the waits of `SnapshotAcceptance`:
 | a depot's backlog | the graft | 30 s of silence from that depot, or 10 s in which it cannot be asked |
 | writes that may be on their way | the tree's streams | 5 s, over all links ([N927](N927-no-snapshot-on-short-links.md)) |
 | depots that may be about to dial | the dialler | 2 s a link, and eight refusals in all |
+| a depot's queued announcements, before a train's snapshot ([N1001](N1001-sound-train-is-called-stranded.md)) | its stream | while its bytes arrive |
 | every depot to be in reach, before a train's snapshot | the dialler | an operator's `accept-loss` or retirement, since a train's word is not enough |
 
 A dialler's first map cannot say that its peer needs a snapshot. Between depots it is now corrected at once, as between neighbours, so that no depot is grafted in vain. That costs one map a link, only for a depot that is below the cutoff.

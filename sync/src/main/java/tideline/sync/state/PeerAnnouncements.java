@@ -347,8 +347,7 @@ public final class PeerAnnouncements {
      * The nearest of a depot's lags that this replica shares. A train shares all. A depot shares only what it really lacks,
      * or one late depot would mark a whole mesh. A lag that has ended at the peer lasts while its writes cross the link.
      */
-    @Nullable
-    UpstreamLag sharedLag() {
+    public @Nullable UpstreamLag sharedLag() {
         if (toldLagThatIsShared() instanceof UpstreamLag told) {
             return told;
         }
@@ -395,7 +394,7 @@ public final class PeerAnnouncements {
     }
 
     /** Whether the peer is a depot whose heartbeats are stuck behind data, so that it may hold more than anyone can name. */
-    boolean isQueued(long heardMillis) {
+    public boolean isQueued(long heardMillis) {
         return role == Role.DEPOT && !regard.isStraggler() && queuedDueMillis(heardMillis) <= env.nowMillis();
     }
 

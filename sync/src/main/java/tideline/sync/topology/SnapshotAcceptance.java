@@ -6,6 +6,7 @@ import java.util.Map;
 import tideline.sync.host.Environment;
 import tideline.sync.link.Session;
 import tideline.sync.roster.PeerDepots;
+import tideline.sync.state.Targets;
 
 /**
  * Decides whether to take a snapshot that a peer offers. An install raises a depot's cutoff, which forces a snapshot on each
@@ -45,11 +46,13 @@ final class SnapshotAcceptance {
     private final Environment env;
     private final Dialler dialler;
     private final PeerDepots depots;
+    private final Targets targets;
     private final StreamTree tree;
     private final Map<String, Offers> offersByName = new HashMap<>();
     private long firstUpMillis;
 
-    SnapshotAcceptance(Environment env, Dialler dialler, PeerDepots depots, StreamTree tree) {
+    SnapshotAcceptance(Environment env, Dialler dialler, PeerDepots depots, Targets targets, StreamTree tree) {
+        this.targets = targets;
         this.env = env;
         this.dialler = dialler;
         this.depots = depots;
@@ -96,8 +99,33 @@ final class SnapshotAcceptance {
                     && (covering.isEmpty() || env.newest().isEmpty() || waitedMillis >= DEPOT_LEAD_MILLIS);
         }
         return !awaitsBacklogOf(others)
-                && (depots.areAllInReach() || offering.inbound().isLastResort())
+                && (offering.inbound().isLastResort() || (depots.areAllInReach() && !mayGetMoreFrom(others, offering)))
                 && (others.isEmpty() || waitedMillis >= TRAIN_LEAD_MILLIS);
+    }
+
+    /**
+     * Whether the depots may have writes that no linked one has been able to announce. A backlog further away may never come,
+     * and only a full train could then supply it. But a scoped train has no snapshot to give, so nothing is lost by waiting,
+     * and it must not be told that the depots have lost what one of them is known to hold.
+     */
+    private boolean mayGetMoreFrom(List<Session> others, Session train) {
+        List<Session> sound =
+                others.stream().filter(depot -> !depot.inbound().hasFailed()).toList();
+        if (sound.stream().anyMatch(SnapshotAcceptance::isHeldUpByItsWrites)) {
+            return true;
+        }
+        List<String> failed = others.stream()
+                .filter(depot -> depot.inbound().hasFailed())
+                .map(Session::name)
+                .toList();
+        return train.link().isScoped()
+                && (sound.stream().anyMatch(depot -> depot.heard().sharedLag() != null)
+                        || targets.all().stream().anyMatch(target -> !failed.contains(target.holder())));
+    }
+
+    /** This lasts only while bytes arrive. */
+    private static boolean isHeldUpByItsWrites(Session depot) {
+        return depot.isStreaming() && (depot.isInLongFrame() || depot.heard().isQueued(depot.heardMillis()));
     }
 
     /** A depot that this one does not list may be about to dial it. */
