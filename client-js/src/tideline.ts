@@ -135,9 +135,16 @@ export class Tideline {
     return sync(this.#http, options);
   }
 
-  /** The bytes of a backup as of one instant, for `tideline restore`. Needs admin access. */
-  async backup(options: ReadOptions = {}): Promise<Bytes> {
-    const call = this.#http.GET("/v1/backup", { ...reading(options), parseAs: "stream" });
+  /**
+   * The bytes of a backup as of one instant, for `tideline restore`. Needs admin access. It fails if the replica has a damaged
+   * file that no peer can repair, and `allowDamagedFiles` then saves all the rest.
+   */
+  async backup(options: ReadOptions & { allowDamagedFiles?: boolean } = {}): Promise<Bytes> {
+    const query = {
+      allow_damaged_files: options.allowDamagedFiles || undefined,
+      ...waiting(options, "allowDamagedFiles"),
+    };
+    const call = this.#http.GET("/v1/backup", { params: { query }, signal: options.signal, parseAs: "stream" });
     return wholeBackup(await download(call, options.signal));
   }
 

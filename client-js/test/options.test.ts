@@ -130,6 +130,7 @@ function everyCall(replica: Tideline): Promise<unknown>[] {
     replica.digest({ ...many, scope: ["notes"] }),
     ...(["collections", "indexes"] as const).map((call) => replica[call](many)),
     ...(["backup", "me", "clocks", "status", "fleet"] as const).map((call) => replica[call](read)),
+    replica.backup({ allowDamagedFiles: true }),
     replica.retire("train-1"),
     replica.acceptLoss({ force: true, without: "train-1" }),
     replica.acceptLoss({ trust: "train-1" }),

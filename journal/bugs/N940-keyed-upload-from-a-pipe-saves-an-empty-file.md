@@ -20,6 +20,8 @@ There are three guards, since each leaves a case to the next.
 - A replica of 0.5.0, or a proxy that buffers, still takes the body first. So `SameBytesCheck` fails a second sending that does not begin with all the bytes of the first, before it ends. Comparing only the lengths would have missed a first sending that was cut.
 - The program may itself retry with the same `Upload`. So `Upload.of(Path)` opens a pipe or a device only once.
 
+At first the replica refused early even if the client was already sending. A model tester showed that this broke a browser's upload which took longer than the replica had been up: the browser reads the refusal only after its last byte, when the key looks older than the reach in that refusal. So the early refusal is now only for a client that awaits `100 Continue`. `KeyedRetriesTest.butTakesTheWholeBodyFirstFromAClientThatDoesNotWait` shows it.
+
 An upload with neither a length nor a chunked body also saved an empty file, and now gets 400. It is not 411, because tablets know 400 as final.
 
 Tests: `KeyedRetriesTest.anEmptyDiskRefusesAnUploadsUnknownKeyBeforeItAsksForTheBytes`, three in `KeyedWriteTest`, and `FileCallsTest.anUploadThatStatesNoLengthIsRefusedAndNotTakenForAnEmptyFile`.

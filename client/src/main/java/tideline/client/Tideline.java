@@ -201,7 +201,16 @@ public final class Tideline implements AutoCloseable {
 
     /** The bytes of a backup as of one instant, for {@code tideline restore}. Close the stream. Needs admin access. */
     public InputStream backup() {
-        return new WholeBackup(http.stream(Target.of("backup"), reads.condition(), Map.of()), http);
+        return backup(Target.of("backup"));
+    }
+
+    /** As {@link #backup}, which fails if the replica has a damaged file that no peer can repair. This saves all the rest. */
+    public InputStream backupAllowingDamagedFiles() {
+        return backup(Target.of("backup").with("allow_damaged_files", true));
+    }
+
+    private InputStream backup(Target target) {
+        return new WholeBackup(http.stream(target, reads.condition(), Map.of()), http);
     }
 
     /** The fleet's indexes, and how far this replica has built each. */

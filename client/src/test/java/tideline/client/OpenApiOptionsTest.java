@@ -79,6 +79,7 @@ class OpenApiOptionsTest {
                 () -> replica.export(List.of("notes")).close(),
                 () -> replica.syncWithTags(List.of("notes"), "c", true).close(),
                 () -> replica.backup().close(),
+                () -> replica.backupAllowingDamagedFiles().close(),
                 () -> users.put("ann", Rights.ADMIN.until(Instant.EPOCH)),
                 () -> users.get("ann"),
                 () -> users.remove("ann"),

@@ -28,6 +28,13 @@ public final class BackupCommand extends DataCommand {
     @Option(names = "--overwrite", description = "Replace FILE if it exists.")
     private boolean overwrite;
 
+    /**
+     * Keeps scheduled backups going while a file is lost for good. Off because the backup then lacks a part of that file. Turn
+     * it on until the file has been uploaded again or removed. See journal/off-by-default.md.
+     */
+    @Option(names = "--allow-damaged-files", description = "Leave out the parts of files that no replica can supply.")
+    private boolean allowsDamagedFiles;
+
     @Mixin
     private final PartialOption partial = new PartialOption();
 
@@ -60,7 +67,7 @@ public final class BackupCommand extends DataCommand {
 
     /** Returns the replica's name. */
     private String download(Tideline replica, OutputStream copy, AtomicLong copiedBytes) throws IOException {
-        try (InputStream body = replica.backup();
+        try (InputStream body = allowsDamagedFiles ? replica.backupAllowingDamagedFiles() : replica.backup();
                 var progress = ProgressMeter.ofBytes("saving", ProgressMeter.UNKNOWN)) {
             var backup = new BackupReader(body, bytes -> {
                 copy.write(bytes);
@@ -70,7 +77,7 @@ public final class BackupCommand extends DataCommand {
             for (FileId damaged : backup.readToEnd()) {
                 String hole =
                         "the replica's copy of the file " + damaged + " is damaged, so the backup has only part of it";
-                if (!partial.isAllowed()) {
+                if (!allowsDamagedFiles && !partial.isAllowed()) {
                     // A replica of 0.5.0 sends such a backup unasked.
                     throw new IOException(hole + ". To save it all the same, add --allow-partial");
                 }

@@ -200,7 +200,7 @@ public final class HttpApi implements Handler {
                 Route.of("DELETE /v1/fleet/*", ADMIN, fleetCalls::retire),
                 Route.of(
                         "POST /v1/accept-loss?force&without&salvage&trust", ADMIN, new AcceptLossCall(replica)::accept),
-                Route.of("GET /v1/backup?" + WAIT, ADMIN, whenRestored(backups::take)),
+                Route.of("GET /v1/backup?allow_damaged_files&" + WAIT, ADMIN, whenRestored(backups::take)),
                 Route.of("GET /metrics", READ, ofEverything(inTurn(_ -> statusCalls.prometheus()))),
                 Route.of("GET /health", PUBLIC, _ -> statusCalls.health()),
                 Route.of("GET /openapi.json", PUBLIC, _ -> StaticPages.openApi()),

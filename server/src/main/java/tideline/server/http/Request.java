@@ -91,6 +91,11 @@ public final class Request {
         return head.protocolVersion().equals(HttpVersion.HTTP_1_0) && wire.isEncrypted();
     }
 
+    /** Whether the client holds its body back until it is asked for it. */
+    public boolean awaitsInvitation() {
+        return progress == Progress.AWAITING_INVITATION;
+    }
+
     public boolean clientHasGone() {
         return !wire.isOpen();
     }

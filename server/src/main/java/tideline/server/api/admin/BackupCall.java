@@ -44,16 +44,17 @@ public final class BackupCall {
 
     public Response take(Call call) throws IOException {
         call.request().acquire(running);
-        if (!call.allowsPartial()) {
+        boolean allowsHoles = call.flag("allow_damaged_files") || call.allowsPartial();
+        if (!allowsHoles) {
             requireWholeFiles(call);
         }
-        var saver = new FileSaver(files, call.timeout(), call.allowsPartial(), call.request()::clientHasGone);
+        var saver = new FileSaver(files, call.timeout(), allowsHoles, call.request()::clientHasGone);
         String name = replica.status().name();
         Storage storage = replica.storage();
         byte[] metadata = requireNonNullElse(storage.disk().readAll(ReplicaMetadata.FILE), new byte[0]);
         return Response.of(200, "application/octet-stream", out -> {
             // A note is deleted once its removals are saved, which may be just after the snapshot.
-            List<ImportNotes.Note> earlierNotes = importNotes.read(List.of(), call.allowsPartial());
+            List<ImportNotes.Note> earlierNotes = importNotes.read(List.of(), allowsHoles);
             try (var source = BackupSource.open(storage.store(), storage.outbox())) {
                 replica.noteBackedUp(source.writes());
                 ClockMap map = source.snapshot().map();
@@ -75,7 +76,7 @@ public final class BackupCall {
                                 FeatureLevel.reached(storage.outbox().root()),
                                 storage.store().scope(),
                                 hasFiles,
-                                importNotes.read(earlierNotes, call.allowsPartial())),
+                                importNotes.read(earlierNotes, allowsHoles)),
                         source,
                         hasFiles ? saver : null,
                         proofs::toBackUp,
@@ -86,7 +87,7 @@ public final class BackupCall {
 
     /** Damage that is found later can only break the answer off, so the next try is the one that says why. */
     private void requireWholeFiles(Call call) throws IOException {
-        String advice = " To save all the rest, use allow_partial=true, or --allow-partial.";
+        String advice = " To save all the rest, use allow_damaged_files=true, or --allow-damaged-files.";
         if (files.groups() == null) {
             throw Problem.unavailable(
                     "No backup was made, because the disk refuses to list the folder of files." + advice);

@@ -144,10 +144,14 @@ public final class RepeatedWrites {
         }
     }
 
-    /** Likewise: refuses a key that {@link #saveOnce} would refuse whatever the body, which may be readable only once. */
+    /**
+     * Likewise: refuses a key that {@link #saveOnce} would refuse whatever the body, which may be readable only once. A client
+     * that is sending already may see no answer until it has finished, and the refusal's reach would by then be too old.
+     */
     void checkWindowEarly(Call call) {
         Optional<RetryWindow.Open> window = replica.retryWindow();
         if (window.isPresent()
+                && call.request().awaitsInvitation()
                 && uses.find(call.request()) instanceof Use use
                 && call.request().header(KeyMark.HEADER) == null
                 && !hasBeenSeen(use)) {

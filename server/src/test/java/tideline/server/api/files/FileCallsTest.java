@@ -326,7 +326,7 @@ class FileCallsTest {
         assertRange("bytes=1000000-", 1_000_000, 1_500_000);
         assertEquals(1, depot.get("/v1/status").json().get("damaged_files").asInt());
         assertTrue(depot.get("/v1/backup?timeout=200ms").expect(503).text().contains("is damaged"));
-        BackupReader backup = backup("?allow_partial=true&timeout=200ms");
+        BackupReader backup = backup("?allow_damaged_files=true&timeout=200ms");
         assertEquals(1, backup.readToEnd().size());
         assertEquals(1, backup.filesRead());
         depot.close();

@@ -110,6 +110,23 @@ class KeyedRetriesTest {
         }
     }
 
+    /** Its refusal must say how far the keys reach once the client can read it. */
+    @Test
+    void butTakesTheWholeBodyFirstFromAClientThatDoesNotWait() throws Exception {
+        try (var train = TestServer.train(dir, "train-1", NO_DEPOT);
+                var client = new Socket(
+                        train.httpAddress().host(), train.httpAddress().port())) {
+            String head = "PUT " + PATH + "/files/photo HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: k\r\n"
+                    + "Content-Length: 2\r\n\r\n";
+            client.getOutputStream().write((head + "a").getBytes(US_ASCII));
+            Path files = dir.resolve("train-1/files");
+            TestServer.eventually(
+                    "it is being stored", () -> !FileTrees.children(files).isEmpty());
+            client.getOutputStream().write('b');
+            assertEquals("HTTP/1.1 503", new String(client.getInputStream().readNBytes(12), US_ASCII));
+        }
+    }
+
     @Test
     void anEmptyDiskSavesAnUnknownKeyOnlyIfTheRequestNamesIt(@TempDir Path other) throws Exception {
         String oldDisk;
