@@ -284,6 +284,7 @@ In the layouts below, `name:4` is a big-endian field of four bytes, and a number
 | `runs`, `own-puts` | where each start began in the log, for the change feed, and the records that were put while restoring | Feeds may have to start again. |
 | `rules` | a checksummed copy of each collection's [rules](../docs/rules.md), with the tag of their write | It is written again from the store. |
 | `scope` | on a train that has had a [scope](../docs/scopes.md), the ranges that its log was sent | The store says the same. If that is lost too, the scope is fetched again. |
+| `log/sparse-scope` | on a scoped train, ranges of which the log's sparse blocks have every write | It is written again at the next start. If the log is set aside first, a depot must supply those blocks. |
 | `log.retired/` | the old log, for a moment while a scope changes | The replica holds a roll call. |
 | `damage-found` | when a start last repaired damaged data or set it aside | The alerts no longer report that damage. |
 | `lock`, `reserve` | a lock against a second process, and spare room for a start | They are made again. |

@@ -30,8 +30,8 @@ import tideline.record.block.Block;
  * <p>Each segment's head names all the writes before it, and {@link OpenSpans} does the same for the end of the last.
  * So what a gap held is known, and a segment is deleted only once all of that is back, never for being unreadable.
  *
- * <p>It never hands out a sparse block, whose scope may no longer be the replica's. Depots have those writes, and the blocks
- * that follow wait for them.
+ * <p>Only {@link #nextWithSparse} hands out a sparse block, whose scope may no longer be the replica's. Depots have those
+ * writes, so they never count as unplaced, and the blocks that follow wait for them.
  */
 public final class SalvagedLog {
     private static final String PRINTED = "printed";
@@ -97,6 +97,9 @@ public final class SalvagedLog {
 
     private @Nullable Piece next;
 
+    /** As {@link #placed}, for {@link #nextWithSparse}. */
+    private int placedWithSparse;
+
     public SalvagedLog(Disk disk) {
         this(disk, false);
     }
@@ -155,7 +158,21 @@ public final class SalvagedLog {
      * @param held what is durable in the new log, which only grows
      */
     public List<Block> next(CausalContext held) {
-        return firstUnplaced(held) instanceof Piece piece ? following(piece, held) : List.of();
+        return firstUnplaced(held) instanceof Piece piece ? following(piece, held, false) : List.of();
+    }
+
+    /** As {@link #next}, for a caller who knows that the sparse blocks have every write of its scope. */
+    public List<Block> nextWithSparse(CausalContext held) {
+        for (; placedWithSparse < segments.size(); placedWithSparse++) {
+            ClockMap end = endOf(placedWithSparse);
+            if (end == null || !held.covers(end)) {
+                var piece = new Piece(checkpointAt(placedWithSparse), remainsAt(placedWithSparse), end);
+                if (!piece.remains().blocks().stream().allMatch(block -> held.covers(block.ranges()))) {
+                    return following(piece, held, true);
+                }
+            }
+        }
+        return List.of();
     }
 
     /**
@@ -184,7 +201,7 @@ public final class SalvagedLog {
         }
     }
 
-    private static List<Block> following(Piece piece, CausalContext held) {
+    private static List<Block> following(Piece piece, CausalContext held, boolean takesSparse) {
         if (piece.checkpoint() != null && !held.covers(piece.checkpoint())) {
             return List.of();
         }
@@ -194,7 +211,7 @@ public final class SalvagedLog {
         CausalContext grown = held.copy();
         List<Block> offered = new ArrayList<>();
         for (Block block : passesGap ? blocks : blocks.subList(0, beforeGap)) {
-            if (!grown.admits(block.ranges()) || (block.isSparse() && !grown.covers(block.ranges()))) {
+            if (!grown.admits(block.ranges()) || (block.isSparse() && !takesSparse && !grown.covers(block.ranges()))) {
                 break;
             }
             if (!grown.covers(block.ranges())) {
@@ -461,6 +478,7 @@ public final class SalvagedLog {
         disk.delete(SegmentName.repacked(number).file());
         next = placed == 0 ? null : next;
         placed = Math.max(0, placed - 1);
+        placedWithSparse = 0;
     }
 
     private Stream<Block> blocksFrom(int index) {

@@ -15,6 +15,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tideline.base.disk.FileTrees;
 import tideline.record.range.Scope;
 import tideline.server.Config.Security;
+import tideline.server.disk.Quarantine;
 import tideline.server.disk.SavedScope;
 import tideline.sync.model.Role;
 
@@ -140,6 +142,33 @@ class ScopeChangeTest {
         tunnel.leave();
         awaitCurrent("a b");
         assertAgreesWithDepot("a b");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a b, 200, 200", "a, 200, 421", "a b c, 503, 503"})
+    void aLogThatWasSetAsideGivesBackItsPartsOfBlocksUnlessTheScopeHasGrown(String to, int ofA, int ofB)
+            throws Exception {
+        startCurrent("a b");
+        String lines = COLLECTIONS.stream()
+                .map("{\"op\":\"put\",\"collection\":\"%s\",\"id\":\"old\",\"body\":{\"n\":2}}\n"::formatted)
+                .collect(Collectors.joining());
+        String last =
+                depot.call("POST", "/v1/batch", lines).json().at("/tags/2").asText();
+        train.get(old("a") + "?timeout=60s&wait_for=" + last).expect(200);
+        train.put("/v1/records/a/own", "{}").expect(200);
+        tunnel.enter();
+        train.close();
+        // As after a crash, the store lacks writes that the log has.
+        FileTrees.delete(dir.resolve("train-1/store"));
+        new Quarantine(dir.resolve("train-1/salvage")).takeLog(dir.resolve("train-1/log"));
+        train = start(to);
+
+        train.get(old("a")).expect(ofA);
+        train.get("/v1/records/a/own").expect(ofA);
+        train.get(old("b")).expect(ofB);
+        tunnel.leave();
+        awaitCurrent(to);
+        assertAgreesWithDepot(to);
     }
 
     @Test

@@ -5,9 +5,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.bytes.MalformedException;
 import tideline.clock.TickRanges;
+import tideline.record.range.Scope;
 
 /**
  * The rows of one block that lie within a scope, copied out so that the decoded block can be let go. The excerpts of
@@ -49,6 +51,22 @@ public final class Excerpt {
             left = left.subList(packFirst(left, blocks), left.size());
         }
         return blocks;
+    }
+
+    /** The same blocks, with the sparse ones less their rows outside a scope. A split one has such rows, as has one of a wider scope. */
+    public static List<Block> narrowed(List<Block> blocks, Scope scope) {
+        return blocks.stream()
+                .flatMap(block -> block.isSparse() ? narrowed(block, scope).stream() : Stream.of(block))
+                .toList();
+    }
+
+    private static List<Block> narrowed(Block sparse, Scope scope) {
+        DecodedBlock rows = sparse.decoded();
+        int[] kept = RowFilter.of(scope.stored()).rowsOf(rows);
+        return kept.length < rows.size()
+                        && of(rows, kept, sparse.ranges(), sparse.highestStamp()) instanceof Excerpt part
+                ? pack(List.of(part))
+                : List.of(sparse);
     }
 
     /** By their sizes alone. */

@@ -19,6 +19,7 @@ import tideline.record.Edit;
 import tideline.record.Write;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.record.block.Excerpt;
 import tideline.record.block.FittedWrites;
 import tideline.record.origin.BlindRemovals;
 import tideline.record.origin.SalvagedCopies;
@@ -505,7 +506,7 @@ final class LogWriter {
     private List<Block> unheldOf(Block block) {
         return env.isDepot() || env.settings().hasNeighbours()
                 ? Blocks.without(List.of(block), logged)
-                : Blocks.trim(block, logged);
+                : Excerpt.narrowed(Blocks.trim(block, logged), env.store().scope());
     }
 
     private void forgetAllBut(List<Block> appending) {

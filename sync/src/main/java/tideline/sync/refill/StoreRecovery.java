@@ -12,6 +12,7 @@ import tideline.log.outbox.Outbox;
 import tideline.log.outbox.Parcel;
 import tideline.record.block.Block;
 import tideline.record.block.Blocks;
+import tideline.record.block.Excerpt;
 import tideline.store.api.Store;
 import tideline.sync.commit.Openings;
 import tideline.sync.host.DiskRoom;
@@ -33,6 +34,7 @@ public final class StoreRecovery {
      * @throws LogDamagedException if the log cannot supply what the store lacks
      */
     public static void run(Storage storage, long wallMillis) {
+        LogScope.note(storage.disk(), storage.store().scope());
         if (!unlogged(storage).isEmpty() && !storage.salvage().isEmpty()) {
             DiskRoom.suffices(() -> new LogRefill(storage, wallMillis).run());
         }
@@ -48,10 +50,18 @@ public final class StoreRecovery {
         for (long end = -1; end < storage.log().extent().end(); ) {
             end = storage.log().extent().end();
             for (SalvagedLog log : storage.salvage()) {
+                boolean takesSparse = !log.isSpent()
+                        && LogScope.covers(log.disk(), storage.store().scope());
                 while (!log.isAbandoned()
-                        && log.next(logged(storage)) instanceof List<Block> blocks
+                        && (takesSparse ? log.nextWithSparse(logged(storage)) : log.next(logged(storage)))
+                                instanceof List<Block> blocks
                         && !blocks.isEmpty()) {
-                    storage.log().append(Blocks.without(blocks, logged(storage)), wallMillis);
+                    storage.log()
+                            .append(
+                                    Excerpt.narrowed(
+                                            Blocks.without(blocks, logged(storage)),
+                                            storage.store().scope()),
+                                    wallMillis);
                 }
             }
             if (!logged(storage).covers(storage.outbox().shown())) {

@@ -113,7 +113,7 @@ class BlindStampsTest extends Script {
         train = fleet.addScopedTrain("scoped", Scope.parse(List.of("defects")), "depot-1");
         fleet.converge();
         fleet.network().isolate(train);
-        train.loseStore();
+        train.loseStoreAndSlices();
         train.disk().delete("outbox/far-stamps");
         train.start();
 

@@ -28,7 +28,7 @@ class BlindOutsideScopeTest extends Script {
         save(depot, Op.PUT, Merge.KEEP, "out", UNSEEN);
         fleet.converge();
         Runnable leaveTunnel = fleet.network().isolate(train);
-        train.loseStore();
+        train.loseStoreAndSlices();
         train.start();
 
         List<WriteOutcome> refused = new ArrayList<>();
