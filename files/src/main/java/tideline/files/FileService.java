@@ -154,6 +154,11 @@ public final class FileService implements Extension {
     }
 
     @Override
+    public boolean hasGivenAllBack() {
+        return catalog.tally().isComplete() && delivery.hasGivenAllBack();
+    }
+
+    @Override
     public Listener onLink(PeerLink link) {
         return router.onLink(link);
     }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ import tideline.files.link.FileAddress;
 import tideline.files.link.FileQuestion.Keep;
 import tideline.files.link.FileReply.Outcome;
 import tideline.files.link.FileRouter;
+import tideline.sync.extension.Extension;
 
 /**
  * Takes the files that were uploaded here to the depots. A file stays unsent until two depots hold it, and its write is
@@ -82,6 +84,9 @@ public final class FileDelivery {
     private @Nullable FileAddress ownAddress;
     private long depotsRevision = -1;
 
+    /** As of when the cached files were last offered. */
+    private long offeredRevision = -1;
+
     /** @param isSeededTrain see {@link SeedMark} */
     public FileDelivery(
             FileEnvironment env, FileCatalog catalog, FileCache cache, FileRouter router, boolean isSeededTrain) {
@@ -110,8 +115,8 @@ public final class FileDelivery {
         FileAddress address = router.ownAddress();
         boolean hasNewDepots = depotsRevision != env.replica().depotsRevision();
         depotsRevision = env.replica().depotsRevision();
-        if (hasNewDepots && !env.isDepot() && env.replica().depots().size() == 1) {
-            // An only depot that is wiped can get its files back from nowhere but the trains' caches.
+        if (offeredRevision != depotsRevision && mayCacheLastCopies()) {
+            offeredRevision = depotsRevision;
             cache.copies().stream()
                     .filter(copy -> copy.kind() == CACHED && !files.containsKey(copy.id()))
                     .forEach(copy -> add(copy, startedMillis));
@@ -149,6 +154,20 @@ public final class FileDelivery {
             return null;
         }
         return oldestMillis == Long.MAX_VALUE ? 0 : env.nowMillis() - oldestMillis + 1;
+    }
+
+    /** For a stranded train: whether the depots hold every file that it has whole, be it unsent or cached. */
+    public boolean hasGivenAllBack() {
+        return files.isEmpty()
+                && !hasBacklog()
+                && (cache.count() == 0 || offeredRevision == env.replica().depotsRevision());
+    }
+
+    /** An only depot that is wiped can get its files back from nowhere else, and nor can depots that have all lost writes. */
+    private boolean mayCacheLastCopies() {
+        return !env.isDepot()
+                && (env.replica().depots().size() == 1
+                        || router.strandingDepot().isPresent());
     }
 
     /** A train's folder may once have been a depot's. */
@@ -244,9 +263,13 @@ public final class FileDelivery {
         }
         // Before the depots answer, so that any later poll of theirs finds the reference, even if this replica is
         // retired.
-        boolean isSettled = !isUnsent || env.replica().areSettled(file.ownWrites);
+        // A stranded train's writes stay parked, and no depot reclaims anything while one of them has parked writes.
+        Optional<Extension.PeerLink> stranding = router.strandingDepot();
+        boolean isSettled = !isUnsent
+                || env.replica().areSettled(file.ownWrites)
+                || stranding.filter(Extension.PeerLink::keepsAllParcels).isPresent();
         int changes = file.changes;
-        var question = new Keep(file.copy.id(), self, isUnsent);
+        var question = new Keep(file.copy.id(), self, isUnsent || stranding.isPresent());
         new PlacementWalk(env, this::ask, question, () -> file.isOnPeer = true, result -> {
                     boolean isSafe = result.isSafe() || env.replica().isOnlyDepot();
                     onWalked(file, isSafe && isSettled && changes == file.changes, result.isMoving());

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -99,6 +100,16 @@ public final class FileRouter {
         return uplink() instanceof FileLink link
                 ? new FileAddress(env.name(), pathOf(link).getFirst())
                 : null;
+    }
+
+    /** The link to a depot that calls this train stranded, if there is one. */
+    public Optional<Extension.PeerLink> strandingDepot() {
+        return env.isDepot()
+                ? Optional.empty()
+                : links.stream()
+                        .map(FileLink::peer)
+                        .filter(Extension.PeerLink::callsThisStranded)
+                        .findFirst();
     }
 
     /** On a depot: the depots that are in reach, each with the number that names its process. */

@@ -78,7 +78,8 @@ public final class Operator {
         List<Wait> waits = train.status().waitingFor();
         return waits.stream()
                 .anyMatch(wait -> wait.reason() == Wait.Reason.STRANDED
-                        && !waits.contains(Wait.forLastParcels(Objects.requireNonNull(wait.peer()))));
+                        && !waits.contains(Wait.forLastParcels(Objects.requireNonNull(wait.peer())))
+                        && !waits.contains(Wait.forLastFiles(wait.peer())));
     }
 
     private List<Machine> strandedTrains() {

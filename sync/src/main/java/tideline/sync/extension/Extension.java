@@ -32,6 +32,12 @@ public interface Extension {
 
         boolean isWritable();
 
+        /** Whether this is a scoped train, and the peer a depot that has called it stranded. Its writes then never settle. */
+        boolean callsThisStranded();
+
+        /** Whether the peer keeps every write that is unsettled here. */
+        boolean keepsAllParcels();
+
         /** Whether the peer lacks a backlog of writes, which should have the link first. */
         boolean areRecordsWaiting();
 
@@ -47,4 +53,7 @@ public interface Extension {
     /** As {@link tideline.sync.state.Handover#handedOverAgoMillis}, for what the extension keeps. */
     @Nullable
     Long handedOverAgoMillis();
+
+    /** For a stranded train, whose operator will empty its folder: whether the depots have all that the extension holds. */
+    boolean hasGivenAllBack();
 }

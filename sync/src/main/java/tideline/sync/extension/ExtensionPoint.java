@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.sync.catchup.Outbound;
@@ -17,6 +18,7 @@ import tideline.sync.link.MessageRoutes;
 import tideline.sync.link.Session;
 import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaState;
+import tideline.sync.model.Wait;
 import tideline.sync.roster.Roster;
 import tideline.sync.wire.ExtensionMessage;
 import tideline.sync.wire.Listing;
@@ -62,6 +64,16 @@ public final class ExtensionPoint implements ReplicaFacts {
         if (extension != null) {
             extension.onTimer();
         }
+    }
+
+    /** Adds that a stranded train must keep its folder, while that has something of the extension's that the depots lack. */
+    public Stream<Wait> withOwnWait(Wait wait) {
+        return wait.reason() == Wait.Reason.STRANDED
+                        && wait.peer() instanceof String depot
+                        && extension != null
+                        && !extension.hasGivenAllBack()
+                ? Stream.of(wait, Wait.forLastFiles(depot))
+                : Stream.of(wait);
     }
 
     /** Counts what the extension keeps too. */
@@ -176,6 +188,16 @@ public final class ExtensionPoint implements ReplicaFacts {
         @Override
         public boolean isAnswering() {
             return session.isAnswering();
+        }
+
+        @Override
+        public boolean callsThisStranded() {
+            return session.callsThisStranded();
+        }
+
+        @Override
+        public boolean keepsAllParcels() {
+            return session.keepsAllParcels();
         }
 
         @Override

@@ -119,6 +119,11 @@ public record Wait(Reason reason, @Nullable String peer, String message) {
                 "some of its writes have yet to reach " + depot + ", so keep its folder for now");
     }
 
+    public static Wait forLastFiles(String depot) {
+        return new Wait(
+                Reason.OWN_WRITES, depot, "some of its files have yet to reach the depots, so keep its folder for now");
+    }
+
     public static Wait forAnyDepot() {
         return new Wait(Reason.DEPOT, null, "no depot is answering");
     }
