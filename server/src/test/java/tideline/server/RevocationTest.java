@@ -162,6 +162,28 @@ class RevocationTest {
     }
 
     @Test
+    void aDepotWithANewDiskRefusesAThiefWhenTheAuthorityThatRevokedItIsPutBack() throws Exception {
+        Path stolenFolder = issue("stolen", DAY);
+        authority.revoke(List.of("stolen"));
+        Path oldFolder = issue("depot-1", DAY);
+        start("depot-1", Role.DEPOT, oldFolder).close();
+        var next = CertificateAuthority.create(dir.resolve("new"), "fleet");
+        Path secondsFolder = next.issue("depot-2", List.of(), DAY);
+        try (var first = start("depot-1", Role.DEPOT, next.issue("depot-1", List.of(), DAY));
+                var _ = start("depot-2", Role.DEPOT, secondsFolder, first.listenAddress())) {
+            eventually("it is given the old list", () -> Files.exists(dir.resolve("depot-2/revoked.pem")));
+        }
+
+        String both = Files.readString(oldFolder.resolve("ca.pem")) + Files.readString(secondsFolder.resolve("ca.pem"));
+        Files.writeString(secondsFolder.resolve("ca.pem"), both);
+        Files.writeString(stolenFolder.resolve("ca.pem"), both);
+        try (var second = start("depot-2", Role.DEPOT, secondsFolder);
+                var stolen = start("stolen", Role.TRAIN, stolenFolder, second.listenAddress())) {
+            awaitDownReason(stolen, "revoked");
+        }
+    }
+
+    @Test
     void aTrainFromAnotherAuthorityIsToldSo() throws Exception {
         Path depotsFolder = issue("depot-1", DAY);
         authority = CertificateAuthority.create(dir.resolve("other"), "other");

@@ -33,6 +33,9 @@ public final class RevocationStore implements Revocations {
     /** Enough for 100,000 certificates. */
     private static final int MAX_BYTES = 4 << 20;
 
+    /** Enough for 3,000 certificates. A depot sends them on every link, and their signatures cannot be checked. */
+    private static final int MAX_DORMANT_BYTES = 128 << 10;
+
     /** An honest peer, whose new authority is not yet known here, sends its lists again within a minute. */
     private static final Duration IGNORED_FOR = Duration.ofSeconds(10);
 
@@ -46,6 +49,9 @@ public final class RevocationStore implements Revocations {
 
     /** The lists that no present authority has signed. They count for nothing, but their authority may be put back. */
     private List<X509CRL> dormant;
+
+    /** Those of them that are passed on. */
+    private volatile List<byte[]> dormantEncoded = List.of();
 
     private volatile int durableCount;
     private volatile boolean hasUnsaved;
@@ -92,7 +98,7 @@ public final class RevocationStore implements Revocations {
         ignoredUntilNanos.clear();
         Set<X509CRL> held = held();
         List<X509CRL> trusted = held.stream().filter(this::isSigned).toList();
-        dormant = held.stream().filter(list -> !trusted.contains(list)).toList();
+        setDormant(held.stream().filter(list -> !trusted.contains(list)).toList());
         replace(RevocationLists.EMPTY.plus(trusted).plus(credentials.revocations()), "the certificate folder");
         countDurable();
     }
@@ -138,12 +144,26 @@ public final class RevocationStore implements Revocations {
      */
     @Override
     public boolean merge(String peer, List<byte[]> lists) {
+        return merge(peer, lists, false);
+    }
+
+    @Override
+    public boolean mergeFromDepot(String depot, List<byte[]> lists) {
+        return merge(depot, lists, true);
+    }
+
+    @Override
+    public List<byte[]> dormantLists() {
+        return dormantEncoded;
+    }
+
+    private boolean merge(String peer, List<byte[]> lists, boolean isDepot) {
         if (!beingChecked.add(peer)) {
             return false;
         }
         try {
             boolean isIgnored = ignoredUntilNanos.get(peer) instanceof Long until && System.nanoTime() - until < 0;
-            return !isIgnored && check(peer, lists.subList(0, Math.min(lists.size(), MAX_LISTS)));
+            return !isIgnored && check(peer, lists.subList(0, Math.min(lists.size(), MAX_LISTS)), isDepot);
         } finally {
             beingChecked.remove(peer);
         }
@@ -156,9 +176,10 @@ public final class RevocationStore implements Revocations {
                 .filter(issuer -> issuer.getName().equals(name));
     }
 
-    private boolean check(String peer, List<byte[]> lists) {
+    private boolean check(String peer, List<byte[]> lists, boolean isDepot) {
         List<X509Certificate> checkedAgainst = authorities;
         List<byte[]> checked = new ArrayList<>(known.encoded());
+        checked.addAll(dormantEncoded);
         List<X509CRL> signed = new ArrayList<>();
         boolean anyIsBad = false;
         long bytes = 0;
@@ -168,12 +189,11 @@ public final class RevocationStore implements Revocations {
                 continue;
             }
             checked.add(encoded);
-            if (bytes <= MAX_BYTES
-                    && RevocationFiles.decode(encoded) instanceof X509CRL list
-                    && Credentials.isSigned(list, checkedAgainst)) {
+            X509CRL list = bytes <= MAX_BYTES ? RevocationFiles.decode(encoded) : null;
+            if (list != null && Credentials.isSigned(list, checkedAgainst)) {
                 signed.add(list);
             } else {
-                anyIsBad = true;
+                anyIsBad |= list == null || !isDepot || !keepDormant(peer, list, encoded.length, checkedAgainst);
             }
         }
         if (anyIsBad) {
@@ -190,6 +210,35 @@ public final class RevocationStore implements Revocations {
         boolean grew = replace(known.plus(trusted), peer);
         save();
         return grew;
+    }
+
+    /** Returns whether there was room. It displaces no list, since it may be wrong. */
+    private synchronized boolean keepDormant(
+            String depot, X509CRL list, int sizeBytes, List<X509Certificate> checkedAgainst) {
+        int heldBytes = RevocationLists.encode(dormant).stream()
+                .mapToInt(each -> each.length)
+                .sum();
+        if (!checkedAgainst.equals(authorities)
+                || dormant.size() >= MAX_LISTS
+                || heldBytes + sizeBytes > MAX_DORMANT_BYTES) {
+            return false;
+        }
+        RevocationLists before = RevocationLists.EMPTY.plus(dormant);
+        if (before.plus(List.of(list)).digest() != before.digest()) {
+            LOG.info("kept a revocation list from {}, in case its authority is ever added to {}", depot, Pem.AUTHORITY);
+            setDormant(Stream.concat(dormant.stream(), Stream.of(list)).toList());
+            save();
+        }
+        return true;
+    }
+
+    private void setDormant(List<X509CRL> lists) {
+        if (!lists.equals(dormant) || dormantEncoded.isEmpty()) {
+            dormant = lists;
+            List<byte[]> encoded = RevocationLists.encode(lists);
+            boolean fits = encoded.stream().mapToInt(each -> each.length).sum() <= MAX_DORMANT_BYTES;
+            dormantEncoded = fits ? List.copyOf(encoded) : List.of();
+        }
     }
 
     private boolean replace(RevocationLists latest, String source) {

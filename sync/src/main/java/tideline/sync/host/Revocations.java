@@ -42,4 +42,14 @@ public interface Revocations {
 
     /** Adds those that the fleet's authority has signed, and ignores the rest. Returns whether more is now revoked. Blocks. */
     boolean merge(String peer, List<byte[]> lists);
+
+    /** As {@link #merge}, but the rest become {@linkplain #dormantLists dormant}, since a depot is believed. */
+    default boolean mergeFromDepot(String depot, List<byte[]> lists) {
+        return merge(depot, lists);
+    }
+
+    /** The lists of authorities that are not trusted now. They count for nothing unless their authority is put back. */
+    default List<byte[]> dormantLists() {
+        return List.of();
+    }
 }
