@@ -18,6 +18,6 @@ A download held a chunk of 256 KiB for as long as its client took to read it, an
 
 A permit for each chunk in hand was the proposed fix. The files' share has room for about 20 on the default heap, so 20 slow tablets would have stopped every other download. A limit on downloads would have been as low.
 
-The cost is one more copy of each byte. With the spools full, a chunk is read up to eight times.
+The cost is one more copy of each byte. On three cores of a very busy machine, nine downloads of 400 MB over loopback took 1.7 to 2.2 s before and 2.0 to 2.9 s after, and 11% more processor time. Files of 100 KB did not differ beyond the noise. With the spools full, a chunk is read up to eight times.
 
 Test: `FilesIT.downloadsThatNobodyReadsHoldNoChunksInTheHeap`.
