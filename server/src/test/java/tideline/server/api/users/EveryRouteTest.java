@@ -80,6 +80,7 @@ class EveryRouteTest {
             "wait_for",
             "timeout",
             "allow_partial",
+            "allow_damaged_files",
             "merge",
             "resolves",
             "replaces",
