@@ -63,6 +63,10 @@ public final class DeletionCompactor implements AutoCloseable {
     private final Queue<RangeCompaction> planned = new ConcurrentLinkedQueue<>();
     private final AtomicLong deletedOverflowBytes = new AtomicLong();
     private final AtomicBoolean hasJustCompacted = new AtomicBoolean();
+
+    /** A compaction skips the tables that RocksDB's own has written meanwhile, which may still have the deleted rows. */
+    private final AtomicBoolean owesSecondPass = new AtomicBoolean();
+
     private volatile boolean closed;
 
     public DeletionCompactor(MemtableSet memtables, StoreHost host) {
@@ -84,6 +88,11 @@ public final class DeletionCompactor implements AutoCloseable {
 
     /** Finds the ranges that a narrower scope has emptied, also where a restart has cut their compactions short. */
     public void planOutsideScope() {
+        owesSecondPass.set(true);
+        planGaps();
+    }
+
+    private void planGaps() {
         for (KeyRange gap :
                 KeyRanges.outside(memtables.contents().applied().scope().stored())) {
             Stream.of(gap, OverflowRef.chunksOf(gap))
@@ -109,6 +118,9 @@ public final class DeletionCompactor implements AutoCloseable {
             while (!closed && !planned.isEmpty() && planned.element().tryRun()) {
                 planned.remove();
                 hasJustCompacted.set(true);
+                if (planned.isEmpty() && owesSecondPass.getAndSet(false)) {
+                    planGaps();
+                }
             }
         } finally {
             running.unlock();
