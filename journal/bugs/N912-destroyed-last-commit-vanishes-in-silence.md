@@ -25,3 +25,10 @@ The start also does that whenever such a log knows of writes beyond the shown ma
 ## Cost
 
 A crash between the log and the outbox, followed by damage to that same commit, leaves a replica `restoring` for a write that it never confirmed. Nothing on the disk tells the two cases apart.
+
+## Two checks that assumed otherwise
+
+- `--damage --seed 84` met that very case. The simulator's ledger had never read the commit in a log, and so refused a map that named it. It now learns of such a write from the damaged log at the next start, and counts it as destroyed until a disk has it again. Nobody was told of that write.
+- `RecoveryFromDamageTest` read the record as soon as its retry was answered, which may now be while the train is still `restoring`. It now checks the retry's tag as well, and waits for `current` before it reads.
+
+We could have asked for a bad last frame in the outbox as well. But a commit that is zeroed or cut off in both copies leaves none, and would again be denied in silence.

@@ -211,7 +211,7 @@ class RecoveryFromDamageTest {
         }
     }
 
-    /** The outbox is put back as a kill leaves it, before it has the last commit. So restoring does not wait for that. */
+    /** The outbox is put back as a kill leaves it, before it has the last commit. */
     @Test
     void aRetryIsNotSavedAgainWhileItsUnansweredWriteWaitsInTheDamagedLog() throws Exception {
         String path = "/v1/records/notes/resent";
@@ -238,6 +238,10 @@ class RecoveryFromDamageTest {
                         () -> train.call("PUT", path, "{}", "Idempotency-Key", "k")
                                         .status()
                                 != 503);
+                assertEquals(
+                        tag,
+                        train.call("PUT", path, "{}", "Idempotency-Key", "k").tag());
+                train.get("/v1/status?wait_for=current&timeout=60s").expect(200);
                 assertEquals(tag, train.get(path + "?wait_for=" + tag).tag());
             }
         }

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import tideline.clock.Clock;
 import tideline.clock.ClockMap;
+import tideline.clock.Lineage;
 import tideline.clock.Tag;
 import tideline.clock.TickRanges;
 import tideline.record.Field;
@@ -103,6 +104,24 @@ public final class Ledger {
             ancestries.put(tag, claimedBy(before).plus(number));
         }
         return number;
+    }
+
+    /**
+     * For a write that a damaged log says it had. If the power went just after that commit, and the damage came before the next
+     * start, no audit has read it there. Nobody was told of it, and it counts as destroyed until some disk has it again.
+     */
+    public void loggedUnseen(Tag last, String by, Lineage lineage) {
+        if (wasLogged(last) || !numbers.containsKey(last) || !lineage.knows(last.clock())) {
+            return;
+        }
+        opened(lineage.require(last.clock()));
+        long tick = last.tick();
+        while (tick > 1 && !wasLogged(new Tag(last.clock(), tick - 1))) {
+            tick--;
+        }
+        for (; tick <= last.tick(); tick++) {
+            destroyed = destroyed.plus(logged(write(numberOf(new Tag(last.clock(), tick))), by));
+        }
     }
 
     /** Notes that a disk has come to hold writes that it did not hold before. */

@@ -98,6 +98,8 @@ public final class SimulatedProcess {
                 this::note);
         List<SalvagedLog> salvage =
                 atStart.setAside().stream().map(SalvagedLog::new).toList();
+        salvage.forEach(old ->
+                old.known().heads().forEach(last -> fleet.ledger().loggedUnseen(last, machine.toString(), lineage)));
 
         var storage = new Storage(atStart.disk(), lineage, log, outbox, store, salvage, atStart.rangeIndexFolder());
         replica = Replica.open(machine.settings(), host, storage);
