@@ -66,7 +66,11 @@ export async function newCrew(t: TestContext, { viewport = { width: 1180, height
   await office.put(job, CRACK);
   wifi.leadTo(depot);
   const profile = await browser!.newContext({ viewport });
-  t.after(() => profile.close());
+  t.after(async () => {
+    if (!(t as TestContext & { passed: boolean }).passed)
+      for (const page of profile.pages()) t.diagnostic(JSON.stringify(await page.locator("body").innerText()));
+    await profile.close();
+  });
   profile.setDefaultTimeout(120_000);
   const tab = await profile.newPage();
   await (await profile.newCDPSession(tab)).send("Storage.overrideQuotaForOrigin", { origin: site, quotaSize });
