@@ -4,10 +4,8 @@ import java.util.Arrays;
 import java.util.function.UnaryOperator;
 import tideline.record.entry.EntryScanner;
 import tideline.record.entry.EntrySlice;
-import tideline.record.entry.RecordEntry;
 import tideline.record.entry.RecordVersion;
-import tideline.record.large.EntryStream;
-import tideline.record.large.LargeRecord;
+import tideline.record.origin.RecordVersions;
 import tideline.record.update.PartName;
 import tideline.record.update.UpdatedFields;
 import tideline.store.rocks.DiskCursor;
@@ -81,12 +79,7 @@ public final class PartSearch implements AutoCloseable {
             }
             return;
         }
-        EntryStream entries = LargeRecord.of(row.state()).entries();
-        for (RecordEntry entry = entries.next(); entry != null; entry = entries.next()) {
-            if (entry instanceof RecordVersion version) {
-                note(row, version);
-            }
-        }
+        RecordVersions.forEach(row.state(), version -> note(row, version));
     }
 
     private void note(RowCursor row, RecordVersion version) {

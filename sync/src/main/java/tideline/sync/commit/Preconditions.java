@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import tideline.base.budget.Limit;
 import tideline.clock.Tag;
 import tideline.record.Edit;
@@ -67,13 +66,12 @@ final class Preconditions {
     }
 
     private int check(List<Edit> request, View view, Map<Key, EditedRecord> edited) {
-        var triedBytes = new AtomicLong();
+        long[] triedBytes = {0};
         for (int i = 0; i < request.size(); i++) {
             Edit edit = request.get(i);
             EditedRecord record = edited.computeIfAbsent(edit.key(), key -> new EditedRecord(key, view));
             if (!record.meets(
-                    edit.precondition(),
-                    bytes -> Limit.CONDITIONAL_RECORD_BYTES.require(triedBytes.addAndGet(bytes)))) {
+                    edit.precondition(), bytes -> Limit.CONDITIONAL_RECORD_BYTES.require(triedBytes[0] += bytes))) {
                 request.subList(0, i)
                         .forEach(earlier -> Objects.requireNonNull(edited.get(earlier.key()))
                                 .takeBackLast());
