@@ -40,3 +40,7 @@ The tests give both taps their timestamps, and wait between them until the new b
 | P19 | A former token's records stayed on the screen. | The page reloads. |
 
 The status page's smaller faults are open: a long scope pushes the fleet's columns out of view, a hung replica stays "Current" for 16 s, and beside a dead depot trains that lack nothing are called behind.
+
+## Seen once
+
+The test of a photo that does not fit once waited in vain for the picture after its second save, at a load of about 150. It did not do so again in 188 runs, so we do not know whether the save or the display failed. It now waits for the photo's entry in the history, which is what P2 is about, and a failed test prints its page. `crew.test.ts` still demands a picture.

@@ -99,3 +99,11 @@ In a row, those steps would have taken 52 minutes. From the modules' times in a 
 In a second whole run, on 88c175d7 at a load of about 60 to 160, the build took 5 minutes, and the tests with real processes passed in 12. `BenchIT` alone took 11 of those, so splitting it is the next gain.
 
 **On a quiet machine, the whole of `.ci/run` passed on 3b909cb8 in 15.7 minutes.** The build took 3, the tests with real processes 7, the unit tests 11 beside them, and the timeline tests 2.
+
+## A red run whose test has no name
+
+**The problem.** 087baeb4 failed on a slow host, after 39 minutes, although the same code had passed in 16. Only the end of the output was kept. It said that the tests with real processes had failed, and that the unit tests had passed. So the cause was not a fresh seed of the simulator, which had been everybody's first guess.
+
+We did not find the test. All of those tests passed in four whole runs: two on five cores with four forks, one on 32 cores with six forks, and one within `.ci/run`. Other work kept the machine at a load of 80 to 160 meanwhile. Two more runs were stopped half way, with no failure. By reading, the likeliest are `ReplacementIT`, whose bystanders must never change state, and the limits of five minutes in `FloodIT` and `StoreRunIT`, since the last has already taken 450 s on a starved machine.
+
+All three depend on getting cores. That commit was also the first to run them beside the unit tests, which fill every core, and the four runs before it had passed. So the unit tests now finish first, which adds about the length of the tests with real processes. No limit, seed or workload has changed. A failed run now ends with its failed tests and its seeds, from `bin/list-failures`, so the next one will have a name.

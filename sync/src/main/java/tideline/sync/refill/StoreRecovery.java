@@ -16,6 +16,7 @@ import tideline.record.block.Excerpt;
 import tideline.store.api.Store;
 import tideline.sync.commit.Openings;
 import tideline.sync.host.DiskRoom;
+import tideline.sync.host.LogScope;
 import tideline.sync.host.Storage;
 
 /**

@@ -1,23 +1,22 @@
-package tideline.sync.refill;
+package tideline.sync.host;
 
 import java.util.Optional;
 import tideline.base.bytes.ByteWriter;
 import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
 import tideline.record.range.Scope;
-import tideline.sync.host.DiskRoom;
 
 /**
  * The file beside a scoped train's log that names records of which its sparse blocks have every write. It goes with the log
  * if that is set aside, since the train's scope may change before those blocks are wanted.
  */
-final class LogScope {
+public final class LogScope {
     private static final String FILE = "sparse-scope";
 
     private LogScope() {}
 
     /** At each start, before anything is logged. A store's scope never grows while its log has sparse blocks. */
-    static void note(Disk log, Scope ofStore) {
+    public static void note(Disk log, Scope ofStore) {
         if (ofStore.isAll() || read(log).filter(ofStore::equals).isPresent()) {
             return;
         }
@@ -31,7 +30,7 @@ final class LogScope {
         DiskRoom.suffices(() -> log.replace(FILE, ChecksummedFile.toBytes(out)));
     }
 
-    static boolean covers(Disk log, Scope ofStore) {
+    public static boolean covers(Disk log, Scope ofStore) {
         return !ofStore.isAll()
                 && read(log).filter(own -> own.contains(ofStore)).isPresent();
     }
