@@ -52,13 +52,14 @@ final class SeenIncrements {
         if (namesLast && counts.getOrDefault(last, 0L) != NamedValues.ONE_MORE) {
             return Share.ALL;
         }
-        if (series.containsValue(NamedValues.UNCOUNTED)) {
-            boolean sawFirstOfTwo = total.count() == 2 && series.containsKey(first);
-            return namesLast ? Share.ALL : sawFirstOfTwo ? Share.ALL_BUT_THE_LAST : Share.SOME;
+        if (!namesLast && series.containsValue(NamedValues.UNCOUNTED)) {
+            return total.count() == 2 && series.containsKey(first) ? Share.ALL_BUT_THE_LAST : Share.SOME;
         }
         long seen = 0;
         for (long count : series.values()) {
-            seen = count == NamedValues.ONE_MORE ? seen + 1 : Math.max(seen, count);
+            // Whoever saw any write of the series saw at least its first increment.
+            long least = count == NamedValues.UNCOUNTED ? 1 : count;
+            seen = count == NamedValues.ONE_MORE ? seen + 1 : Math.max(seen, least);
         }
         if (seen == total.count() - (namesLast ? 0 : 1)) {
             return namesLast ? Share.ALL : Share.ALL_BUT_THE_LAST;

@@ -183,6 +183,17 @@ class ReplacesTest {
     }
 
     @Test
+    void anOwnIncrementOnATotalOfUnknownCountCancelsNoUnseenOnes() throws Exception {
+        String synced = write("POST", null, "{'$inc':{'all':1,'more':1}}");
+        write("POST", null, "{'$inc':{'more':4}}");
+        String own = write("POST", null, "{'$inc':{'all':8,'more':8}}");
+        String names = "{'%s':null,'%s':-1}".formatted(synced, own);
+        line("'op':'put','body':{'all':100,'more':100},'replaces':[],'replaces_in':{'all':%1$s,'more':%1$s}"
+                .formatted(names));
+        assertEquals("[100] [113, 100]", valuesOf("all") + " " + valuesOf("more"));
+    }
+
+    @Test
     void aRecordWithManyTagsListsThoseOfEachField() throws Exception {
         String plain = write("PUT", null, "{'a':1}");
         assertEquals(null, depot.get(path + "?tags=true").json().get("tags_in"));
