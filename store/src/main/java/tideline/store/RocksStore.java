@@ -366,12 +366,13 @@ public final class RocksStore implements Store {
     }
 
     @Override
-    public boolean hasUsers() {
+    public boolean hasInternalRecords() {
         try (View view = view();
-                RecordCursor users = view.scan(Key.USERS, "", "")) {
-            return users.next();
+                RecordCursor users = view.scan(Key.USERS, "", "");
+                RecordCursor history = view.scan(Key.HISTORY, "", "")) {
+            return users.next() || history.next();
         } catch (StoreDamagedException _) {
-            // The listener has heard of it, and such a store can give a peer no users.
+            // The listener has heard of it, and such a store can give a peer none of them.
             return false;
         }
     }

@@ -166,8 +166,8 @@ public interface Store extends AutoCloseable {
     /** Where it may have counters or sets, which release 0.4.0 cannot read. From any thread, without blocking. */
     UpdatedFields updatedFields();
 
-    /** Whether a user or a role has ever been saved, which release 0.4.0 cannot read. It may read one block. */
-    default boolean hasUsers() {
+    /** Whether it has users, roles, rules or history, even deleted ones, which release 0.4.0 cannot read. It may read two blocks. */
+    default boolean hasInternalRecords() {
         return false;
     }
 }

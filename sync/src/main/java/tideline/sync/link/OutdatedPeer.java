@@ -34,8 +34,10 @@ final class OutdatedPeer {
     static @Nullable OutdatedPeer of(Link link, ClockMap newest, Environment env) {
         int least = env.settings().minPeerVersion();
         if (link.version() < ProtocolVersions.APPLICATIONS
-                && (env.store().hasUsers() || !env.store().updatedFields().isEmpty())) {
-            // It would refuse every block and snapshot that has a user, a counter or a set, and ask again at once.
+                && (env.store().hasInternalRecords()
+                        || !env.store().updatedFields().isEmpty())) {
+            // It would refuse every block and snapshot that has a user, history, a counter or a set, and ask again at
+            // once.
             least = Math.max(least, ProtocolVersions.APPLICATIONS);
         }
         if (link.version() >= least) {

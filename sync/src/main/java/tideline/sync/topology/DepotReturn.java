@@ -97,7 +97,10 @@ final class DepotReturn {
     void on(Link link, WaitQuoted quote) {
         Stay current = Objects.requireNonNull(stay);
         String address = Objects.requireNonNull(link.address());
-        if (quote.waitMillis() > 0 || quote.needsSnapshot() || link.name().equals(current.depot.name())) {
+        if (quote.waitMillis() > 0
+                || quote.needsSnapshot()
+                || DepotSwitch.isTooOldForFiles(link, env)
+                || link.name().equals(current.depot.name())) {
             link.drop("it would be no better");
         } else if (Objects.equals(current.roundBefore.readyBootIds().get(address), link.instance())) {
             env.report(new ReplicaEvent.MovedBack(current.depot.name(), link.name()));

@@ -7,9 +7,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tideline.clock.ClockMap;
 import tideline.sync.host.Environment;
+import tideline.sync.host.FeatureLevel;
 import tideline.sync.link.Link;
 import tideline.sync.link.Session;
 import tideline.sync.model.CatchUpMethod;
+import tideline.sync.model.ProtocolVersions;
 import tideline.sync.model.ReplicaEvent;
 import tideline.sync.wire.Message.Heartbeat;
 import tideline.sync.wire.Message.Queued;
@@ -18,7 +20,8 @@ import tideline.sync.wire.Message.WaitWanted;
 
 /**
  * Takes a train to another depot, if that would serve it clearly sooner, or with a delta in place of a snapshot, or over a
- * {@linkplain SpeedTrials much faster route}, or if its own depot is restoring or has fallen silent.
+ * {@linkplain SpeedTrials much faster route}, or if its own depot is restoring, has fallen silent or is too old
+ * to carry files.
  * The train keeps its link and its place while it asks, so a depot that is out of reach costs it little.
  * A train in a queue asks only when its depot invites it to, which is one train at a time, and it moves at most once a minute.
  */
@@ -57,6 +60,12 @@ final class DepotSwitch {
     /** See {@link StuckDepot}. */
     static boolean isStuck(Session depot) {
         return depot.inbound().queued() instanceof Queued queued && queued.startsInMillis() >= Queued.INDEFINITE_MILLIS;
+    }
+
+    /** A depot that was retired while the level rose may come back on release 0.4.0. It then serves only records. */
+    static boolean isTooOldForFiles(Link depot, Environment env) {
+        return depot.version() < ProtocolVersions.APPLICATIONS
+                && Math.min(FeatureLevel.reached(env), FeatureLevel.supported(env)) >= FeatureLevel.FILES;
     }
 
     void lookBeyond(Session depot) {
@@ -101,7 +110,7 @@ final class DepotSwitch {
         boolean sparesSnapshot = seeksDelta() && !quote.needsSnapshot();
         if (enquiries.contains(link)
                 && waitingAt instanceof Session depot
-                && (sparesSnapshot || isSooner(quote, depot))) {
+                && (sparesSnapshot || isSooner(quote, depot) || (bringsFiles(link, depot) && !quote.needsSnapshot()))) {
             hasFoundDelta = sparesSnapshot;
             move(depot, link);
         } else if (!enquiries.contains(link) || !trials.begin(link, quote)) {
@@ -121,7 +130,13 @@ final class DepotSwitch {
     /** The old link ends only now, so that the train is never offline. */
     void onUp(Session session) {
         if (waitingAt instanceof Session depot && session.isDepot()) {
-            depot.link().drop(session.link().name() + " can serve this train sooner");
+            if (bringsFiles(session.link(), depot)) {
+                depot.link()
+                        .refuse("%s runs a release that cannot carry files: upgrade it. %s has moved to %s"
+                                .formatted(depot.name(), env.name(), session.name()));
+            } else {
+                depot.link().drop(session.link().name() + " can serve this train sooner");
+            }
         }
     }
 
@@ -143,11 +158,13 @@ final class DepotSwitch {
             if (hasHandedOver || (seemsFrozen(depot) && depot.inbound().hasNothingStaged())) {
                 nextSearchMillis = env.nowMillis() + ENQUIRY_MILLIS;
                 lookBeyond(depot);
-            } else if (env.nowMillis() >= stayUntilMillis
-                    && enquiries.isEmpty()
-                    && mayMove.getAsBoolean()
-                    && trials.areDue(depot)) {
-                enquire(depot);
+            } else if (env.nowMillis() >= stayUntilMillis && enquiries.isEmpty() && mayMove.getAsBoolean()) {
+                if (isTooOldForFiles(depot.link(), env)) {
+                    nextSearchMillis = env.nowMillis() + ENQUIRY_MILLIS;
+                    enquire(depot);
+                } else if (trials.areDue(depot)) {
+                    enquire(depot);
+                }
             }
         }
         List.copyOf(enquiries).stream()
@@ -159,6 +176,10 @@ final class DepotSwitch {
     private boolean seemsFrozen(Session depot) {
         return depot.link().silentMillis() >= FROZEN_MILLIS
                 && depot.inbound().missingWrites() > env.tuning().liveWrites();
+    }
+
+    private boolean bringsFiles(Link other, Session depot) {
+        return isTooOldForFiles(depot.link(), env) && !isTooOldForFiles(other, env);
     }
 
     private boolean seeksDelta() {

@@ -234,7 +234,20 @@ class UsersInAFleetTest {
 
     @Test
     void aTrainOfThePreviousReleaseDeliversItsWritesAndIsToldToUpgrade() throws Exception {
-        Config usual = TestServer.config(dir, "train-1", Role.TRAIN, Security.LOOPBACK_ONLY, tunnel.address());
+        assertTurnsAwayThePreviousRelease(admin, tunnel);
+    }
+
+    @Test
+    void soItIsInAFleetWithNoUsersWhereAHistoryWasErased() throws Exception {
+        try (var plain = TokenHolder.start(dir, "depot-2");
+                var way = new Tunnel(plain.listenAddress())) {
+            TokenHolder.adminOf(plain).call("DELETE", DEFECT + "/history", "").expect(200);
+            assertTurnsAwayThePreviousRelease(TokenHolder.adminOf(plain), way);
+        }
+    }
+
+    private void assertTurnsAwayThePreviousRelease(TokenHolder atDepot, Tunnel way) throws Exception {
+        Config usual = TestServer.config(dir, "train-1", Role.TRAIN, Security.LOOPBACK_ONLY, way.address());
         var previous = new Config(
                 usual.replica().withLinkVersion(ProtocolVersions.OLDEST),
                 usual.data(),
@@ -244,7 +257,7 @@ class UsersInAFleetTest {
                 usual.logMaxBytes(),
                 usual.security());
         try (var train = new TestServer(previous)) {
-            admin.await(train.put(DEFECT, "{}").tag());
+            atDepot.await(train.put(DEFECT, "{}").tag());
 
             eventually("it is told", () -> train.get("/v1/status").text().contains("upgrade it"));
         }

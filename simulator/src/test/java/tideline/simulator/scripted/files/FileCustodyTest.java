@@ -25,6 +25,7 @@ import tideline.simulator.world.NetworkRoute;
 import tideline.simulator.world.Revert;
 import tideline.sync.Replica;
 import tideline.sync.model.ProtocolVersions;
+import tideline.sync.model.ReplicaEvent;
 
 class FileCustodyTest extends FileScript {
     @RepeatedTest(SEEDS)
@@ -242,6 +243,44 @@ class FileCustodyTest extends FileScript {
         finish();
         assertFalse(filesAt(added).isEmpty());
         files.forEach(file -> assertEquals(3, soundCopies(file)));
+    }
+
+    @RepeatedTest(SEEDS)
+    void aTrainLeavesADepotThatIsTooOldForFilesAndSaysWhy() {
+        List<Machine> depots = addDepots(3);
+        Machine old = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1", "depot-2");
+        begin();
+        List<String> told = new ArrayList<>();
+        fleet.listen((machine, event) -> {
+            if (machine == old && event instanceof ReplicaEvent.Refused refused) {
+                told.add(refused.reason());
+            }
+        });
+        old.restartSpeaking(ProtocolVersions.OLDEST);
+        fleet.converge();
+        Runnable reconnect = fleet.network().isolate(depots.get(1));
+        train.restartSpeaking(ProtocolVersions.NEWEST);
+
+        FileId file = upload(train, "a", randomBytes(9_000));
+        fleet.runFor(ofSeconds(30));
+        assertTrue(train.status().links().stream()
+                .anyMatch(link -> link.up() && link.peer().equals("depot-1")));
+        assertEquals(0, train.status().unsentWrites(), "with no better depot in reach, it delivers its records");
+
+        reconnect.run();
+        fleet.runFor(ofSeconds(30));
+        assertEquals(0, train.files().status().unsentFiles());
+        assertEquals(Outcome.HELD, read(depots.getLast(), file, "train-1"));
+        assertEquals(
+                "it says: depot-1 runs a release that cannot carry files: upgrade it. train-1 has moved to depot-2",
+                told.getLast());
+
+        told.clear();
+        fleet.runFor(ofMinutes(5));
+        assertEquals(List.of(), told, "the train went back");
+        old.restartSpeaking(ProtocolVersions.NEWEST);
+        finish();
     }
 
     @RepeatedTest(SEEDS)
