@@ -309,7 +309,8 @@ public final class MemtableSet implements AutoCloseable {
                     .toList();
             try (StagedFiles deletions = database.stage()) {
                 deletions.write(out -> dropped.forEach(out::deleteAllIn));
-                ingest(deletions, applied.with(scope), (_, rows) -> StoreState.of(rows, applied.with(scope)));
+                AppliedMaps label = applied.with(scope);
+                database.drop(dropped, () -> ingest(deletions, label, (_, rows) -> StoreState.of(rows, label)));
             }
         });
     }

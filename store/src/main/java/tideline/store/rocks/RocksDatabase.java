@@ -228,6 +228,20 @@ public final class RocksDatabase implements AutoCloseable {
         }
     }
 
+    /** See {@link RangeDrop}. It waits for a compaction that is running. Not beside another {@link #ingest}. */
+    public void drop(List<KeyRange> ranges, Runnable ingestMarkers) {
+        if (ranges.isEmpty()) {
+            ingestMarkers.run();
+            return;
+        }
+        try {
+            RangeDrop.run(requireWritable().db(), ranges, ingestMarkers);
+            manifestCopy.update();
+        } catch (RocksDBException e) {
+            throw RocksFailures.of(e);
+        }
+    }
+
     /** To rid the files of all that has been replaced or deleted in a range of keys by now. */
     public RangeCompaction planCompaction(KeyRange range) {
         return new RangeCompaction(requireWritable().db(), range);

@@ -37,7 +37,7 @@ final class TableWriter implements AutoCloseable {
     private static final long NO_RATE_LIMIT = 4;
 
     /** UTF-8 has no such byte. */
-    private static final byte[] BEYOND_EVERY_KEY = {(byte) 0xff};
+    static final byte[] BEYOND_EVERY_KEY = {(byte) 0xff};
 
     private enum Operation {
         MERGE,

@@ -1,5 +1,6 @@
 package tideline.store.tombstone;
 
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -8,6 +9,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tideline.base.budget.Thresholds;
+import tideline.base.disk.DiskFullException;
 import tideline.store.memtable.MemtableSet;
 import tideline.store.rocks.DiskView;
 import tideline.store.rocks.OverflowRef;
@@ -63,10 +65,7 @@ public final class DeletionCompactor implements AutoCloseable {
     private final Queue<RangeCompaction> planned = new ConcurrentLinkedQueue<>();
     private final AtomicLong deletedOverflowBytes = new AtomicLong();
     private final AtomicBoolean hasJustCompacted = new AtomicBoolean();
-
-    /** A compaction skips the tables that RocksDB's own has written meanwhile, which may still have the deleted rows. */
-    private final AtomicBoolean owesSecondPass = new AtomicBoolean();
-
+    private final AtomicBoolean isScopeUnchecked = new AtomicBoolean();
     private volatile boolean closed;
 
     public DeletionCompactor(MemtableSet memtables, StoreHost host) {
@@ -88,16 +87,9 @@ public final class DeletionCompactor implements AutoCloseable {
 
     /** Finds the ranges that a narrower scope has emptied, also where a restart has cut their compactions short. */
     public void planOutsideScope() {
-        owesSecondPass.set(true);
-        planGaps();
-    }
-
-    private void planGaps() {
-        for (KeyRange gap :
-                KeyRanges.outside(memtables.contents().applied().scope().stored())) {
-            Stream.of(gap, OverflowRef.chunksOf(gap))
-                    .filter(range -> memtables.readDisk(disk -> disk.bytesIn(range)) >= LEAST_BYTES_OUTSIDE_SCOPE)
-                    .forEach(this::plan);
+        if (!memtables.contents().applied().scope().isAll()) {
+            isScopeUnchecked.set(true);
+            task.request();
         }
     }
 
@@ -115,12 +107,10 @@ public final class DeletionCompactor implements AutoCloseable {
     public void runPlanned() {
         running.lock();
         try {
+            planGapsIfDue();
             while (!closed && !planned.isEmpty() && planned.element().tryRun()) {
                 planned.remove();
                 hasJustCompacted.set(true);
-                if (planned.isEmpty() && owesSecondPass.getAndSet(false)) {
-                    planGaps();
-                }
             }
         } finally {
             running.unlock();
@@ -143,6 +133,26 @@ public final class DeletionCompactor implements AutoCloseable {
         // A read that overlapped the compaction's end may still pin its inputs, so they get a second look.
         if (hasJustCompacted.getAndSet(false) || !planned.isEmpty()) {
             task.requestAfterPause();
+        }
+    }
+
+    private void planGapsIfDue() {
+        if (!isScopeUnchecked.getAndSet(false)) {
+            return;
+        }
+        try {
+            List<KeyRange> gaps = KeyRanges.outside(
+                            memtables.contents().applied().scope().stored())
+                    .stream()
+                    .flatMap(gap -> Stream.of(gap, OverflowRef.chunksOf(gap)))
+                    .filter(range -> memtables.readDisk(disk -> disk.bytesIn(range)) >= LEAST_BYTES_OUTSIDE_SCOPE)
+                    .toList();
+            gaps.forEach(this::plan);
+            // A compaction skips what one of RocksDB's own writes meanwhile, which may have kept the rows for a reader.
+            gaps.forEach(this::plan);
+        } catch (DiskFullException notYetWritable) {
+            isScopeUnchecked.set(true);
+            throw notYetWritable;
         }
     }
 
