@@ -15,6 +15,7 @@ import tideline.base.bytes.ByteWriter;
 import tideline.base.bytes.MalformedException;
 import tideline.base.disk.ChecksummedFile;
 import tideline.base.disk.Disk;
+import tideline.base.disk.ReadRefusedException;
 import tideline.clock.CausalContext;
 import tideline.clock.ClockMap;
 import tideline.clock.Lineage;
@@ -34,6 +35,8 @@ import tideline.record.block.Block;
  * writes, so they never count as unplaced, and the blocks that follow wait for them.
  */
 public final class SalvagedLog {
+    public static final String LINEAGE = LineageFile.NAME;
+
     private static final String PRINTED = "printed";
     private static final String GIVEN_UP = "given-up";
     private static final String ABANDONED = "abandoned";
@@ -331,13 +334,33 @@ public final class SalvagedLog {
     public void passLineageTo(Disk successor) {
         Lineage lineage = new Lineage();
         LineageCopy.load(disk, lineage);
+        addLastOpenings(lineage);
+        LineageFile.create(successor, lineage).close();
+    }
+
+    /** Whether the file {@link #LINEAGE} has all that {@link #passLineageTo} would give, and can be read as it is. */
+    public boolean hasWholeLineage() {
+        Lineage lineage = new Lineage();
+        try (Disk.File file = disk.openToRead(LINEAGE)) {
+            if (file == null) {
+                return false;
+            }
+            LineageFile.load(file, lineage);
+        } catch (MalformedException | ReadRefusedException _) {
+            return false;
+        }
+        int saved = lineage.size();
+        addLastOpenings(lineage);
+        return lineage.size() == saved;
+    }
+
+    private void addLastOpenings(Lineage lineage) {
         try {
             blocksFrom(Math.max(0, segments.size() - 1))
                     .forEach(block -> block.ranges().openings().forEach(lineage::add));
         } catch (MalformedException _) {
             // A parent has been lost. The store and peers know the rest.
         }
-        LineageFile.create(successor, lineage).close();
     }
 
     /** Notes that an operator has been given all its {@link #unplaced} writes. */

@@ -23,7 +23,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
+import tideline.clock.Lineage;
+import tideline.log.LineageCopy;
 import tideline.record.range.Scope;
 import tideline.server.Config.Security;
 import tideline.server.disk.Quarantine;
@@ -185,6 +188,33 @@ class ScopeChangeTest {
         assertFalse(Files.exists(folder.resolve("store/CURRENT")));
         FileTrees.delete(folder.resolve("log"));
         startCurrent("a b");
+        assertAgreesWithDepot("a b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log.retired", "salvage/0001-log"})
+    void aNewLogInheritsTheLineageWithNoRoomForACopy(String predecessor) throws Exception {
+        startCurrent("a");
+        tunnel.enter();
+        String unsent = train.put("/v1/records/a/unsent", "{}").tag();
+        train.close();
+        Path data = dir.resolve("train-1");
+        new SavedScope(scope("a"), scope("a"), predecessor.equals("log.retired")).save(data);
+        Files.createDirectories(data.resolve(predecessor).getParent());
+        Files.move(data.resolve("log"), data.resolve(predecessor));
+        Path log = Files.createDirectory(data.resolve("log"));
+        Files.createSymbolicLink(log.resolve("lineage.new"), Path.of("/dev/full"));
+
+        Quarantine.bequeath(data.resolve(predecessor), log);
+        // The start does it again, as it would after a crash.
+        train = start("a b");
+        var lineage = new Lineage();
+        LineageCopy.load(new FileDisk(log), lineage);
+        assertTrue(lineage.writers().contains("depot-1"));
+
+        tunnel.leave();
+        awaitCurrent("a b");
+        depot.get("/v1/records/a/unsent?timeout=60s&wait_for=" + unsent).expect(200);
         assertAgreesWithDepot("a b");
     }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import tideline.base.disk.Disk;
+import tideline.base.disk.DiskFullException;
 import tideline.base.disk.FileDisk;
 import tideline.base.disk.FileTrees;
 import tideline.clock.ClockMap;
@@ -148,7 +149,7 @@ public final class Quarantine {
         if (MetadataFile.load(predecessor) instanceof ReplicaMetadata metadata) {
             metadata.afterDamage().save(log);
         }
-        new SalvagedLog(predecessor).passLineageTo(log);
+        passLineage(predecessorFolder, logFolder);
         // They are moved, since a copy would lack whatever the disk refuses just now.
         IdempotencyRecordFile.setAside(predecessor);
         for (Path file : FileTrees.children(predecessorFolder)) {
@@ -166,6 +167,24 @@ public final class Quarantine {
         }
         FileTrees.delete(folder);
         return true;
+    }
+
+    /** A new file leaves a doubtful part of the disk behind. But a large fleet's lineage outgrows the reserve for a start. */
+    private static void passLineage(Path predecessorFolder, Path logFolder) throws IOException {
+        Path own = predecessorFolder.resolve(SalvagedLog.LINEAGE);
+        Path passed = logFolder.resolve(SalvagedLog.LINEAGE);
+        if (Files.notExists(own) && Files.exists(passed)) {
+            return;
+        }
+        var predecessor = new SalvagedLog(new FileDisk(predecessorFolder));
+        try {
+            predecessor.passLineageTo(new FileDisk(logFolder));
+        } catch (DiskFullException full) {
+            if (!predecessor.hasWholeLineage()) {
+                throw full;
+            }
+            Files.move(own, passed, StandardCopyOption.ATOMIC_MOVE);
+        }
     }
 
     private void noteGivenUpLogs(Disk store) {
