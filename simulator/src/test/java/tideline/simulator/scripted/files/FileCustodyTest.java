@@ -253,7 +253,7 @@ class FileCustodyTest extends FileScript {
         begin();
         List<String> told = new ArrayList<>();
         fleet.listen((machine, event) -> {
-            if (machine == old && event instanceof ReplicaEvent.Refused refused) {
+            if (machine == train && event instanceof ReplicaEvent.Refused refused) {
                 told.add(refused.reason());
             }
         });
@@ -273,7 +273,7 @@ class FileCustodyTest extends FileScript {
         assertEquals(0, train.files().status().unsentFiles());
         assertEquals(Outcome.HELD, read(depots.getLast(), file, "train-1"));
         assertEquals(
-                "it says: depot-1 runs a release that cannot carry files: upgrade it. train-1 has moved to depot-2",
+                "depot-1 runs a release that cannot carry files: upgrade it. train-1 has moved to depot-2",
                 told.getLast());
 
         told.clear();
