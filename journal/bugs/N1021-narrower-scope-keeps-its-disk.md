@@ -1,31 +1,27 @@
 # N1021. A narrower scope keeps the dropped ranges on disk
 
-Status: partly mended
+Status: mended
 
-Found by: a model tester, on a build of 0.5.1.
-
-Scripts: none
+Found by: a model tester, during the work on 0.5.1.
 
 ## How it showed
 
-A train was restarted with a scope that kept 1% of its records. Of 98 MB, 67 stayed until its next start. On a full disk all of them stayed.
+After a restart with a scope that kept 1% of the records, 67 of 98 MB stayed until the next start. On a full disk all 98 MB stayed, and writes went on getting 507.
 
 ## Cause
 
-This is inferred from the tables' numbers. The deletion of the ranges starts one of RocksDB's own compactions while the old view is still held, so that one keeps the rows. The store's planned compaction then skips the tables that were written after it began.
+Only a compaction freed the space, and that needs room. With room, the tester inferred from the tables' numbers that one of RocksDB's own compactions began while the old edition was held, and so kept the rows. The planned compaction skips tables that are written after it begins. That was not traced.
+
+Reading the code showed a third fault. A store that opened read-only on a full disk planned that compaction in its constructor, and so failed to start.
 
 ## Mend
 
-Once the planned compactions are done, the store looks at the gaps of its scope once more. The tester's case then left 1 MB in four runs of four.
+A second compaction alone left 1 MB in four runs of four, but did nothing for a full disk. So `RangeDrop` deletes the tables that lie wholly in a dropped range. The compaction of the rest is planned in the background, where a full disk only delays it, and runs twice. Both of the tester's cases now have 1 MB as soon as the train answers.
 
-## Test
+The plain call to `deleteFilesInRanges` would be wrong. The table of range deletions may itself lie within the range, and without it the rows of tables that straddle the scope's end would come back. So each range leaves out its first key, and compaction is paused meanwhile. The cost is that a start which drops ranges waits for a compaction that is running.
 
-None in the project. The fault needs a race inside RocksDB, which the test of narrowing in `ScopedStoreTest` does not meet.
-
-## Cost
-
-One more compaction of a gap that still takes over 1 MB.
+Test: `NarrowingWithNoRoomTest`.
 
 ## What is left
 
-A compaction needs room, so a narrower scope frees nothing on a full disk. Deleting the tables that lie wholly in a gap would need none, and has not been tried.
+RocksDB deletes no table of level 0 in this way, and none is deleted while an older edition is being read. Those wait for the compaction.
