@@ -18,6 +18,8 @@ The outbox takes a last frame that is bad in both copies for a commit that never
 
 The start also does that whenever such a log knows of writes beyond the shown map. The train is then `restoring` until the writes come back or an operator accepts their loss.
 
+Our first version staged the rebuild of a lost outbox, which takes all others' writes for safe. With damage forced after every power cut, one seed in 500 then logged a train's unsettled write at a depot without its parcel. Now only what the outbox had shown counts as safe.
+
 ## Test
 
 `LastCommitTest`.

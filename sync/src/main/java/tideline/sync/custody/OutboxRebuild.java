@@ -36,6 +36,14 @@ public record OutboxRebuild(ClockMap safe, ClockMap shown) {
         return new OutboxRebuild(others.union(confirmed), shown);
     }
 
+    /** For an outbox that lacks only its end. It has every parcel up to its shown map, and any write beyond that may need one. */
+    public static OutboxRebuild ofEnd(Storage storage, String writer) {
+        ClockMap safe = in(storage.outbox()) instanceof OutboxRebuild pending
+                ? pending.safe
+                : storage.outbox().shown();
+        return new OutboxRebuild(safe, of(storage, writer).shown.union(shownIn(storage)));
+    }
+
     /** The shown map, with whatever has yet to be joined into it. */
     public static ClockMap shownIn(Storage storage) {
         ClockMap shown = storage.outbox().shown();

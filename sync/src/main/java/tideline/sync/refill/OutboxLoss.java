@@ -25,7 +25,10 @@ public final class OutboxLoss {
         Outbox outbox = storage.outbox();
         if (!outbox.isNew() && outbox.losses().isEmpty()) {
             if (lacksItsEnd(storage, settings)) {
-                stageRebuild(storage, settings);
+                outbox.root()
+                        .stage(
+                                OutboxRebuild.KEY,
+                                OutboxRebuild.ofEnd(storage, settings.name()).toBytes());
             }
             return;
         }
@@ -39,7 +42,10 @@ public final class OutboxLoss {
             disk.syncFolder();
         }
         if (!outbox.losses().isEmpty()) {
-            stageRebuild(storage, settings);
+            outbox.root()
+                    .stage(
+                            OutboxRebuild.KEY,
+                            OutboxRebuild.of(storage, settings.name()).toBytes());
         }
     }
 
@@ -53,13 +59,5 @@ public final class OutboxLoss {
         Lineage lineage = storage.lineage();
         var implied = new CausalContext(lineage, shown.where(head -> lineage.knows(head.clock())));
         return !known.heads().stream().allMatch(implied::covers);
-    }
-
-    private static void stageRebuild(Storage storage, ReplicaSettings settings) {
-        storage.outbox()
-                .root()
-                .stage(
-                        OutboxRebuild.KEY,
-                        OutboxRebuild.of(storage, settings.name()).toBytes());
     }
 }

@@ -3,6 +3,7 @@ package tideline.simulator.scripted.recovery;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.base.disk.Disk;
 import tideline.record.Field;
@@ -35,6 +36,28 @@ class LastCommitTest extends Script {
         leaveTunnel.run();
         fleet.runFor(ofSeconds(20));
         assertEquals(ReplicaState.RESTORING, train.state());
+    }
+
+    @RepeatedTest(SEEDS)
+    void aPeersUnsettledWriteThatOnlyTheLogHadGetsItsParcel() {
+        List<Machine> depots = addDepots(2);
+        Machine depot = depots.getFirst();
+        Machine train = fleet.addTrain("train-1", "depot-1");
+        fleet.converge();
+        fleet.network().isolate(depots.getLast());
+        fleet.runFor(ofSeconds(15));
+        MemoryDisk before = depot.disk().copy();
+        save(train, Op.PUT, Merge.KEEP, "D1", Field.of("status", "\"unsafe\""));
+        runUntilCaughtUp(depot);
+        fleet.network().isolate(train);
+
+        depot.damageLog(disk -> disk.list().stream()
+                .filter(name -> name.matches("outbox/[0-9]+\\.[ab]"))
+                .forEach(name -> putBack(name, before, disk)));
+        depot.start();
+        fleet.runFor(ofSeconds(20));
+
+        assertEquals(1, depot.status().outbox().unsettledWrites());
     }
 
     private static void putBack(String name, MemoryDisk before, MemoryDisk disk) {
