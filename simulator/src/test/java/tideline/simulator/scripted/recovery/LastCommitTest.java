@@ -51,9 +51,13 @@ class LastCommitTest extends Script {
         runUntilCaughtUp(depot);
         fleet.network().isolate(train);
 
-        depot.damageLog(disk -> disk.list().stream()
-                .filter(name -> name.matches("outbox/[0-9]+\\.[ab]"))
-                .forEach(name -> putBack(name, before, disk)));
+        depot.damageLog(disk -> {
+            disk.list().stream().filter(name -> name.startsWith("outbox/")).forEach(disk::delete);
+            before.list().stream()
+                    .filter(name -> name.startsWith("outbox/"))
+                    .forEach(name -> putBack(name, before, disk));
+            disk.syncFolder();
+        });
         depot.start();
         fleet.runFor(ofSeconds(20));
 
