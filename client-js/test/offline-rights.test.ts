@@ -45,13 +45,27 @@ test("a token that rotates between calls opens the copy after a reload", patient
   const crew = await railway.tabletFor(t, depot);
   const { token } = await railway.issueToken(crew.name);
   const leader = await crew.open();
+  crew.wifi.leadTo(undefined);
   const tab = await crew.newTab();
   const options = { url: `http://${crew.wifi.address}`, scope: [crew.name], tokens: [crew.token, token] };
   await tab.evaluate(async ({ url, scope, tokens }) => {
-    const copy = await new Tideline({ url, token: () => tokens[0]! }).offline({ scope });
+    let [asks, isSlow] = [0, false];
+    const token = () => (asks++, isSlow ? new Promise<string>(() => {}) : tokens[0]!);
+    const client = new Tideline({ url, token });
+    const copy = await client.offline({ scope });
     tokens.shift();
-    await copy.queue();
-    await copy.close();
+    const opens = () =>
+      new Tideline({ url, token: tokens[0]! }).offline({ scope }).then(
+        (other) => other.close().then(() => true),
+        () => false,
+      );
+    do await copy.queue();
+    while (!(await opens()));
+    // No read waits for the function, and they do not each ask it.
+    [asks, isSlow] = [0, true];
+    const began = performance.now();
+    for (let i = 0; i < 50; i++) await copy.queue();
+    if (asks > 10 + (performance.now() - began) / 2000) throw new Error(`it was asked ${asks} times`);
   }, options);
   await leader.close();
   await crew.open(tab, { token });
@@ -131,4 +145,22 @@ test("a delete takes the photo that a refused put before it had kept", patiently
   });
   await untilQueue(tab);
   assert.equal(await crew.jobsAt(depot).get("J1"), undefined);
+});
+
+test("a form that brings back a photo which its user removed is never saved without it", patiently, async (t) => {
+  const crew = await railway.tabletFor(t, depot);
+  for (const id of ["J1", "J2"])
+    await crew
+      .jobsAt(depot)
+      .file(id, "photo")
+      .put(new Blob([id]));
+  const tab = await crew.open();
+  await tab.evaluate(async () => {
+    const forms = [(await jobs.get("J1"))!, (await jobs.get("J2"))!];
+    await jobs.delete("J1");
+    await jobs.file("J2", "photo").put(new Blob(["another"]));
+    for (const seen of forms) await jobs.put(seen.id, seen.body, { seen });
+  });
+  await untilStatus(tab, { pending: 0 });
+  await untilQueue(tab, "refused", "refused");
 });

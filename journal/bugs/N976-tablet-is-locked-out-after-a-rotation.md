@@ -14,4 +14,4 @@ A new token was admitted only before a call, and a live sync is one call for hou
 
 ## Mend
 
-Each read, edit and checkpoint now asks the function too. A read waits at most 200 ms for it. The test is in `offline-rights.test.ts`.
+Reads, edits and checkpoints now ask the function too, in the background and at most once in two seconds. Our first fix had each read wait for it, and a model tester found that 50 reads then took 6 s in place of 29 ms. The test is in `offline-rights.test.ts`.

@@ -14,4 +14,4 @@ A user may store a reference only while some record in their ranges has it.
 
 ## Mend
 
-An edit waits for the upload that it refers to. After a 403, an edit goes again without the references that it left unchanged. Leaving them out at once would lose the photo of a put that undoes a delete. The test is in `offline-rights.test.ts`.
+An edit waits for the upload that it refers to. After a 403, an edit goes again without the references that it left unchanged. A reference that the user has since removed or replaced is not unchanged, so a put that undoes that is refused as before. Our first fix missed this, and a model tester lost a photo by it. The test is in `offline-rights.test.ts`.

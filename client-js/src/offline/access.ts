@@ -1,7 +1,6 @@
 // Which tokens open a copy.
 
 import { Locked } from "../errors.js";
-import { pause } from "../events.js";
 import type { Connection } from "../http.js";
 import type { Database } from "./database.js";
 import type { OfflineOptions } from "./types.js";
@@ -22,11 +21,11 @@ export async function databaseNameOf(token: string, name = ""): Promise<string> 
   return `tideline/${hex(await sha256(utf8(`${userOf(token) ?? ""}/${name}`)))}`;
 }
 
-/** A read waits no longer for the application's token, which may itself need the network. */
-const TOKEN_MILLIS = 200;
+/** The application's token function may itself need the network. */
+const NOTICE_MILLIS = 2_000;
 
 export class Access {
-  #noticing?: Promise<unknown>;
+  #noticedAtMillis = -Infinity;
 
   private constructor(
     private readonly database: Database,
@@ -66,17 +65,11 @@ export class Access {
   }
 
   /** Between calls, since a live sync is one call for hours, and the page may forget its old token meanwhile. */
-  async noticeRotation() {
-    if (typeof this.connection.token !== "function" || this.#noticing) return;
-    const noticed = new AbortController();
+  noticeRotation() {
+    if (performance.now() - this.#noticedAtMillis < NOTICE_MILLIS) return;
+    this.#noticedAtMillis = performance.now();
     // The next call to a replica meets the same failure, and reports it.
-    this.#noticing = this.token()
-      .catch(() => {})
-      .finally(() => {
-        this.#noticing = undefined;
-        noticed.abort();
-      });
-    await pause(TOKEN_MILLIS, noticed.signal);
+    this.token().catch(() => {});
   }
 
   /** Once a replica has accepted a token. Until then it may be a mistake, and must not be the only way in. */

@@ -119,7 +119,7 @@ export class Follower {
         if (!(await this.store.change(() => this.#storing({ from, checkpoint, isWhole, lines, synced })))) return;
         [from, lines, isWhole] = [checkpoint, [], false];
         this.#retryMillis = RETRY_MILLIS;
-        void this.access.noticeRotation();
+        this.access.noticeRotation();
         if (this.store.header.readable && performance.now() > reviewAtMillis) return;
       } else {
         lines.push(storedAs(line, text));

@@ -4,6 +4,7 @@ import { isRefusal, Locked, NoAnswer, Refused } from "../errors.js";
 import { FileField } from "../files.js";
 import { ticketUrls } from "../http.js";
 import type { FileReference, Tag } from "../types.js";
+import { own } from "../conflicts.js";
 import type { Access } from "./access.js";
 import { type Intent, writeOf } from "./changes.js";
 import { same } from "./collation.js";
@@ -57,7 +58,7 @@ export class Tab {
         if (!byRecord.get(textOf(intent))?.push(intent)) byRecord.set(textOf(intent), [intent]);
       const bases = [...byRecord.values()].map((all) => ({ all, seen: this.#seenBy(all) }));
       if (!bases.length) return;
-      const writes = bases.map(({ all, seen }) => writeOf(all, seen.record));
+      const writes = bases.map(({ all, seen }) => this.#withoutUndoneFiles(writeOf(all, seen.record), seen));
       writes.forEach((write) => this.#requireKnownIfDeleted(write));
       const edit = await enqueue(this.store, writes, file);
       writes.forEach((write, i) => this.seen.set(textOf(write), after(bases[i]!.seen, { edit, write })));
@@ -97,8 +98,22 @@ export class Tab {
   }
 
   async #refresh() {
-    await Promise.all([this.store.refresh(), this.access.noticeRotation()]);
+    this.access.noticeRotation();
+    await this.store.refresh();
     this.requireUnlocked();
+  }
+
+  /** A form may bring back a file that its user has since removed or replaced. That is a change, and is never left out. */
+  #withoutUndoneFiles(write: Write, seen: Version): Write {
+    if (!write.keptFiles) return write;
+    const { body, basis } = this.store.shown(write).record;
+    const ownTags = [...this.store.historyOf(write).values()].flatMap((part) => part.write.tags);
+    const hasEditedSince =
+      (basis.lastEdit ?? 0) > (write.basis.lastEdit ?? 0) ||
+      ownTags.some((tag) => basis.tags.includes(tag) && !write.basis.tags.includes(tag));
+    const isKept = (field: string) =>
+      same(own(body, field), own(seen.record.body, field)) || (Object.hasOwn(body, field) && !hasEditedSince);
+    return { ...write, keptFiles: write.keptFiles.filter(isKept) };
   }
 
   /** A delete of a record that the tablet has never fetched would remove nothing, and pass for delivered. */
