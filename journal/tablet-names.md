@@ -27,6 +27,8 @@ The line has `replaces_in`, and the log and the links do not change. `SeenIncrem
 
 An old tablet sends a bare `replaces`, whose meaning has not changed. A new tablet sees from `takes_replaces_in` that a replica is old, and `older-replicas.ts` then makes the lines that 0.5.0 would have made, from the better names. We considered holding back what such a replica cannot be told exactly, which is every `$pull`. That would stop those records for as long as the fleet is not upgraded, so N955, N959 and N977 remain at an old replica.
 
+A tablet may ask a new replica and then reach an old one with its lines. A model tester found that the old one's 400 was taken for the edit's refusal. The tablet now knows that answer by its text, which can no longer change, and queues the edit again.
+
 `older-edits.ts` reads a stored queue. A stored pull named no edits, because it removed whatever the replica showed, so it now names all the record's earlier edits. The database's version rose to 2, since an old tab would misread the new edits. The old tab then keeps its lock, and the new one takes it as from a frozen tab.
 
 ## What failed, and our wrong guesses
@@ -46,6 +48,7 @@ A sync with `tags` lists the tags of a counter or a set twice. A question about 
 
 ## What is left
 
+- After `accept-loss --without`, a train gives up its own missing writes although the absent member may bring them back. A delete of such a write goes at once and removes nothing.
 - While a `$pull` is pending, it hides a new addition of the same member. A delete or a set that is made in that time names that addition too.
 - A tab that is frozen during the few milliseconds of a change to the store holds up the other tabs until it thaws.
 - A new value that goes after five seconds leaves the value that it should have replaced as a conflict. An outside checker with no allowance for that reported such a value in two of its first ten runs. One was a `resolve`, which now waits as a removal does.

@@ -108,3 +108,23 @@ test("a replica that answers as release 0.5.0 gets only lines that it understand
   const isNew = (line: BatchLine) => line.replaces_in ?? line.if_shown ?? (line.op === "update" && line.replaces);
   assert.deepEqual(lines.filter(isNew), []);
 });
+
+test(
+  "a line that reaches a replica of release 0.5.0 after a move is sent again, and not refused",
+  patiently,
+  async (t) => {
+    const crew = await railway.tabletFor(t, depot);
+    await crew.profile.addInitScript(`
+    const real = fetch, detail = "Nothing was saved, because of element 1. Leave out 'replaces_in': a line has each of [op] once at most.";
+    let hasMoved = false;
+    window.fetch = async (request, init) => {
+      if (hasMoved || !request.url.endsWith("/v1/batch")) return real(request, init);
+      hasMoved = true;
+      return Response.json({ detail }, { status: 400, headers: { "Tideline-State": "current" } });
+    };`);
+    const tab = await crew.open();
+    await tab.evaluate(() => jobs.put("J1", { status: "unsafe" }));
+    await untilStatus(tab, { pending: 0 });
+    assert.deepEqual(await valuesOf(crew.jobsAt(depot), "J1"), { status: ["unsafe"] });
+  },
+);

@@ -6,7 +6,7 @@ import { namesIn } from "./basis.js";
 import { isPlain } from "./edit.js";
 import { patchOf, putOf, updatesOf } from "./lines.js";
 import type { Naming } from "./naming.js";
-import type { Change } from "./types.js";
+import type { Change, Trouble } from "./types.js";
 
 type Deliveries = components["schemas"]["Deliveries"];
 
@@ -36,3 +36,10 @@ export const fateAtOlderReplica = (tag: Tag, fate: Deliveries["tags"][number], a
   const hasBacklog = state === "catching-up" || state === "restoring";
   return { ...fate, shown: fate.here && !hasBacklog, given_up: !fate.here && isOwn && state === "current" };
 };
+
+/**
+ * The tablet may have moved to such a replica since it made its lines. That reads them before it checks the key's mark,
+ * so its refusal says nothing of the edit.
+ */
+export const isRefusalByOlderReplica = ({ status, message }: Trouble) =>
+  status === 400 && message.includes("Leave out 'replaces_in'");
