@@ -24,6 +24,7 @@ The second answer uses new fields, which 0.5.0 skips. It costs one map on each l
 
 - Leaving other writers' parcels out of every answer is simpler, and wrong. One member may have a write parked whose cause only another has, and the caller would deny it between the second's answer and the first's admitting it.
 - We first took a parcel's writer from the lineage. That does not know a clock whose first write is parked, so the writer's own new disk became `current`. The writer now comes from the parcel too, and no proviso is given while one is unknown.
+- Our first mend left a hole, which a model tester found. A parcel that had just come was not yet known to be blocked, so the second answer waited for it, and was not sent again. That answer now leaves out what came after the first, and goes again when a parcel that it named proves blocked. `evenIfMoreKeepComing` covers that.
 - Waiting offers from one peer were merged on the belief that a later map covers an earlier one. An answer that the peer only passes on names no parcels, so it could free the peer's own answer too soon. The kinds now wait apart.
 
 `BlockedParcelsTest` fails without the mend in both cases of another writer, and holds the writer's own disk to its wait. `RollCallsTest` covers a void proviso and the merging.

@@ -32,7 +32,12 @@ final class ToldAnswers {
     private long toldAnswers;
     private long toldCalls;
     private ClockMap promisedBeyondTheLog = ClockMap.EMPTY;
-    private @Nullable Proviso toldProviso;
+    /** When this replica's own answers last went. They need not stand for later parcels, of which one may always be new. */
+    private long answeredMillis = Long.MIN_VALUE;
+
+    /** What the last answer under a proviso was made from. A parcel that it waits for may since have proved blocked too. */
+    private @Nullable Blockage toldBlockage;
+
     private long nextProvisoMillis = Long.MIN_VALUE;
 
     ToldAnswers(Environment env, Session session, StateMemory memory, ParkedParcels parked) {
@@ -92,7 +97,10 @@ final class ToldAnswers {
         byIsOwn.forEach((isOwn, some) -> {
             if (!some.isEmpty()) {
                 send(some, isOwn ? memory.heldBeyondTheLog() : shownBeyondTheLog(), null);
-                toldProviso = isOwn ? null : toldProviso;
+                if (isOwn) {
+                    answeredMillis = env.nowMillis();
+                    toldBlockage = null;
+                }
             }
         });
         rollCalls.provisionalAfter(revision).forEach((proviso, some) -> send(some, shownBeyondTheLog(), proviso));
@@ -102,7 +110,9 @@ final class ToldAnswers {
         List<Answer> own = wantsAnswers()
                 ? rollCalls.takenAfter(0).stream().filter(this::isOwn).toList()
                 : List.of();
-        if (own.isEmpty() || !(parked.blockageSince(env.nowMillis() - BLOCKED_MILLIS) instanceof Blockage blockage)) {
+        if (own.isEmpty()
+                || !(parked.blockageSince(env.nowMillis() - BLOCKED_MILLIS, answeredMillis)
+                        instanceof Blockage blockage)) {
             return;
         }
         List<String> writers = roster.calling().stream()
@@ -110,8 +120,9 @@ final class ToldAnswers {
                 .filter(blockage.writers()::contains)
                 .toList();
         var proviso = new Proviso(blockage.lacked(), writers);
-        if (!proviso.equals(toldProviso) && Math.max(proviso.lacked().size(), writers.size()) <= Proviso.MOST_LISTED) {
-            toldProviso = proviso;
+        if (!blockage.equals(toldBlockage)
+                && Math.max(proviso.lacked().size(), writers.size()) <= Proviso.MOST_LISTED) {
+            toldBlockage = blockage;
             send(own, memory.heldBeyondTheLog(blockage.others()), proviso);
         }
     }

@@ -1,5 +1,6 @@
 package tideline.simulator.scripted.state;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -12,6 +13,7 @@ import tideline.record.Field;
 import tideline.record.Merge;
 import tideline.record.Op;
 import tideline.simulator.world.Machine;
+import tideline.sync.host.Lane;
 
 /** Roll calls in a fleet whose depots have parked a write behind one that is lost. */
 class BlockedParcelsTest extends StateScript {
@@ -26,6 +28,20 @@ class BlockedParcelsTest extends StateScript {
 
         become(CURRENT, other);
         assertNull(read(other, "effect"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void evenIfMoreKeepComing() {
+        parkAWriteBehindALostOne();
+        fleet.runFor(ofSeconds(10));
+        writeEvery(ofMillis(50));
+        keepWriting(writer);
+        depots.forEach(depot -> depot.slowDown(Lane.COMMIT, 100, 200));
+
+        for (int disk = 0; disk < 4; disk++) {
+            wipe(other);
+            become(CURRENT, other);
+        }
     }
 
     @RepeatedTest(SEEDS)
