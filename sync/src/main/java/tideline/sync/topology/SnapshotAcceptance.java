@@ -38,6 +38,9 @@ final class SnapshotAcceptance {
         final long sinceMillis;
         int refusalsForLinks;
 
+        /** The time of the offer after which the depots were once found to have nothing on its way. */
+        long clearedOfferMillis = Long.MIN_VALUE;
+
         Offers(long sinceMillis) {
             this.sinceMillis = sinceMillis;
         }
@@ -98,8 +101,16 @@ final class SnapshotAcceptance {
             return !awaitsBacklogOf(covering)
                     && (covering.isEmpty() || env.newest().isEmpty() || waitedMillis >= DEPOT_LEAD_MILLIS);
         }
-        return !awaitsBacklogOf(others)
-                && (offering.inbound().isLastResort() || (depots.areAllInReach() && !mayGetMoreFrom(others, offering)))
+        if (awaitsBacklogOf(others)) {
+            return false;
+        }
+        // The train's writes were made before it came, so traffic that begins after a clear moment cannot be bringing
+        // them.
+        boolean isClear = offers.clearedOfferMillis == offeredMillis || !mayGetMoreFrom(others, offering);
+        if (isClear && depots.areAllInReach() && env.nowMillis() - offeredMillis >= TRAIN_LEAD_MILLIS) {
+            offers.clearedOfferMillis = offeredMillis;
+        }
+        return (offering.inbound().isLastResort() || (depots.areAllInReach() && isClear))
                 && (others.isEmpty() || waitedMillis >= TRAIN_LEAD_MILLIS);
     }
 

@@ -20,6 +20,7 @@ import tideline.record.range.Scope;
 import tideline.simulator.scripted.Script;
 import tideline.simulator.world.DiskImage;
 import tideline.simulator.world.Machine;
+import tideline.simulator.world.NetworkRoute;
 import tideline.sync.host.Lane;
 import tideline.sync.model.ReplicaState;
 import tideline.sync.model.Wait;
@@ -50,6 +51,22 @@ class StrandedTrainTest extends Script {
 
         fleet.converge();
         assertNotNull(read(depots.getLast(), "own"));
+    }
+
+    @RepeatedTest(SEEDS)
+    void itIsToldThoughLargeBatchesKeepCrossingASlowLink() {
+        fleet.converge();
+        rollBackBothDepots();
+        fleet.network().setRoute(depots.getFirst(), depots.getLast(), new NetworkRoute(1, 1, 65_536));
+
+        for (int batch = 0; batch < 8 && !isStranded(); batch++) {
+            var noise = new StringBuilder("\"");
+            fleet.random().ints(5_000, 'a', 'z' + 1).forEach(noise::appendCodePoint);
+            save(depots.getLast(), Op.PUT, Merge.LATEST, "large", Field.of("n", noise + "\""));
+            fleet.runFor(ofSeconds(9));
+        }
+
+        assertTrue(isStranded());
     }
 
     @RepeatedTest(SEEDS)
