@@ -83,6 +83,7 @@ test("a defect whose photo does not fit says so, and its form stays", patiently,
     .locator("#new-defect [name=photo]")
     .setInputFiles({ name: "a", mimeType: "image/png", buffer: randomBytes(9) });
   await press(tab, "Save");
+  await tab.locator("#job .photo img").waitFor({ state: "attached" });
   await sees(tab, ".history", "Photo");
   await sees(tab, "#unsent", "Everything is sent");
   const { records } = await office.query({ selector: { title: "Broken clip", _id: { $gt: `${line}.` } } });

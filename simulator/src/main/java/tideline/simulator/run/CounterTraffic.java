@@ -199,7 +199,7 @@ final class CounterTraffic {
                 ? !ledger.pastOf(increment.write).contains(reset.write)
                 : adding.stamp() <= resetting.stamp();
         // The ledger drops a write from every past once an operator has given it up, though it may yet turn up.
-        return ledger.pastOf(reset.write).contains(increment.write)
+        return ledger.readBy(reset.write).contains(increment.write)
                 || ledger.givenUp().contains(increment.write)
                 || (resetting.merge() == Merge.LATEST && mayOutrank);
     }
