@@ -1,5 +1,7 @@
 # Changed tests, judged
 
+[The changes since 0.5.0](changed-tests/since-0.5.0-verdicts.md) have their own page.
+
 ## 10 January: the last changes up to df9984c0
 
 A model that wrote none of them read these beside the manual. A verdict rests on reading, unless it says that something was run. [The earlier changes since 42294490](changed-tests/since-42294490-verdicts.md) have their own page.
