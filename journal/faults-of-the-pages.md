@@ -31,7 +31,7 @@ The tests give both taps their timestamps, and wait between them until the new b
 
 | id | what went wrong | mend |
 |---|---|---|
-| P12 | `settle` had the flaw of N906. | It compares values as well as tags. **Still open:** a counter that two replicas set while apart shows the increments only in the winning value, so choosing the other drops them. The replica does not say more. |
+| P12 | `settle` had the flaw of N906. | It compares values as well as tags. **Still open,** as [N864](bugs/N864-losing-reset-is-shown-without-increments.md): a counter that two replicas set while apart shows the increments only in the winning value, so choosing the other drops them. The replica does not say more. |
 | P13 | A part was shown as the whole. | Each list names the ranges in `Tideline-Scope`. |
 | P14 | The sign-in form came back each second, because the status got 403. | Only a refused write asks for another token. |
 | P15, P18 | An empty list of conflicts, or a 503, stayed for ever. | It is asked for again, after ten times as long as the search took, since one may read every record. A list with rows is never redrawn by itself. P18 has no test of its own. |

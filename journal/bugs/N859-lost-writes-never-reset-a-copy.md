@@ -20,4 +20,4 @@ The tester proposed to give a write up once a later clock of its writer has arri
 
 ## What is left
 
-A train cannot tell that another train's write is lost, or a write of a depot that is not its own. It would have to ask its depot, which needs a new message. Such a client gets 503 there, and its reset at any depot.
+A train cannot tell that another train's write is lost, or a write of a depot that is not its own. It would have to ask its depot, which needs a new message. Such a client gets 503 there, and its reset at any depot. `SyncTest.butNotYetAtAnotherTrainIfATrainLostThem` expects that failure.

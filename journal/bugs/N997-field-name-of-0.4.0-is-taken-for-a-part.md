@@ -18,4 +18,4 @@ The changelog's upgrade steps say how to find and rename such fields beforehand.
 
 ## What is left
 
-A fleet that skips the step still has the bug.
+A fleet that skips the step still has the bug. `CountersInAnUpgradeTest.anOlderBuildsFieldIsShownWhateverItsName` is expected to fail.

@@ -164,6 +164,21 @@ class SyncTest {
         assertEquals(List.of("reset", "+a", "+b", "+c"), copy.syncExactly(train));
     }
 
+    /** N859 is open here, so this expects 503 where a reset is due. */
+    @Test
+    void butNotYetAtAnotherTrainIfATrainLostThem() throws Exception {
+        start(LONG_LOG, TRAIN, "train-2");
+        fleet.tunnel(TRAIN).enter();
+        put(train, "lost");
+        copy.syncExactly(train);
+        train = fleet.wipe(TRAIN);
+        fleet.converge();
+
+        var answer = copy.ask(fleet.get("train-2"), "30s");
+
+        assertEquals(503, answer.status(), "N859 no longer shows");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aLiveSyncShowsEachBatchWholeAndItsCheckpointsCanBeResumed(boolean abbreviates) throws Exception {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import tideline.record.Field;
+import tideline.simulator.scripted.ExpectedToFail;
 import tideline.simulator.world.Machine;
 import tideline.sync.model.ProtocolVersions;
 
@@ -27,5 +28,20 @@ class CountersInAnUpgradeTest extends CounterScript {
         late.restartSpeaking(ProtocolVersions.NEWEST);
         finish();
         requireEverywhere("n", "104");
+    }
+
+    @RepeatedTest(1)
+    @ExpectedToFail(bug = "N997", saying = "probe=[7]")
+    void anOlderBuildsFieldIsShownWhateverItsName() {
+        fleet.speak(ProtocolVersions.OLDEST);
+        Machine depot = addDepotWithWitness();
+        fleet.converge();
+        Field odd = Field.of("probe\0\0e7\1", "41");
+        update(depot, odd);
+
+        depot.restartSpeaking(ProtocolVersions.NEWEST);
+        fleet.runFor(ofSeconds(5));
+
+        assertEquals(List.of(odd), read(depot, ID).body());
     }
 }
