@@ -43,4 +43,4 @@ The status page's smaller faults are open: a long scope pushes the fleet's colum
 
 ## Seen once
 
-The test of a photo that does not fit once waited in vain for the picture after its second save, at a load of about 150. It did not do so again in 188 runs, so we do not know whether the save or the display failed. It now waits for the photo's entry in the history, which is what P2 is about, and a failed test prints its page. `crew.test.ts` still demands a picture.
+The test of a photo that does not fit once waited in vain for the picture after its second save, at a load of about 150. It did not do so again in 188 runs, so we do not know whether the save or the display failed. We first made it wait for the history instead, and a second judge put the picture back. The page kept one failed read of a photo until the link changed, and now tries again at each redraw. A failed test prints its page.

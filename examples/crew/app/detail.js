@@ -126,7 +126,11 @@ export class JobView {
       this.line
         .photo(id, tag)
         .then((blob) => make("img", { src: URL.createObjectURL(blob), alt: "The defect" }))
-        .catch(() => button("", "Not fetched. Try again", () => this.#retry()))
+        .catch(() => {
+          // The next redraw tries again by itself.
+          this.#photos.delete(key);
+          return button("", "Not fetched. Try again", () => this.#retry());
+        })
         .then((content) => frame.replaceChildren(content));
     }
     return this.#photos.get(key);
