@@ -5,7 +5,7 @@
 
   <groupId>tideline</groupId>
   <artifactId>tideline</artifactId>
-  <version>0.5.0</version>
+  <version>0.5.1</version>
   <packaging>pom</packaging>
   <description>A replicated database whose copies keep taking writes while cut off.</description>
 

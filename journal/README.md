@@ -116,6 +116,10 @@ Older pages use some other words: a *removal* is a tombstone, a *mend* is a fix,
 
 ## Using it
 
+- ["Not held" is not "absent"](not-held-is-not-absent.md)
+- [What a tablet names, field by field](tablet-names.md)
+- [Stored files and bad disks](stored-files-and-bad-disks.md)
+- [Faults of the two web pages](faults-of-the-pages.md)
 - [Faults of the first hour](everyday-faults.md), and [a newcomer's first hour afterwards](first-hour.md)
 - [Importing other programs' files](import-formats.md), and [its timing script](import-formats/time-imports)
 - [Scans on several cores](parallel-scans.md)
@@ -167,6 +171,7 @@ Older pages use some other words: a *removal* is a tombstone, a *mend* is a fix,
 - [The unreleased work, and which of its fixes apply](unreleased-work.md)
 - [An attack on where they meet](attack-on-the-seams.md)
 - [What the testers found](testers.md)
+- [The fixes since 0.5.0: what was checked, what they broke, and what is left](fixes-since-0.5.0.md)
 
 ## Checks against the promises
 
@@ -191,6 +196,7 @@ Older pages use some other words: a *removal* is a tombstone, a *mend* is a fix,
 ## Tests that changed, and the verdicts on them
 
 - [The first changed tests, judged](changed-tests.md)
+- [Tests that changed with the tablet](changed-tests/since-df9984c0-tablets.md)
 - [Rules of the independent check that custody changed](changed-tests/checker.md)
 - [Tests that changed with the clients and the selectors](changed-tests/clients.md)
 - [Tests changed with the manual](changed-tests/manual.md)

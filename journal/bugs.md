@@ -11,8 +11,11 @@ This table leads from each entry of [the known issues](../docs/known-issues.md) 
 | A train's key was stolen | Writes are lost when a train returns | [S16](bugs/S16-thiefs-delete-kills-later-writes.md) |
 |  | A neighbour gives wrong answers | [S1](bugs/S1-forged-snapshot-erases-unsent-writes.md), [N362](bugs/N362-thief-answers-a-roll-call-for-another-train.md), [N363](bugs/N363-thief-frees-a-carried-write-from-its-needs.md) |
 |  | A depot gives wrong answers | [S1](bugs/S1-forged-snapshot-erases-unsent-writes.md), [N362](bugs/N362-thief-answers-a-roll-call-for-another-train.md) |
-| A depot is down | Other depots say `current` without its latest writes | [N856](bugs/N856-current-without-a-restarted-depots-write.md) |
 | You replaced or restored a disk | It answers 404 for a write that the old disk held | [W24](bugs/W24-replaced-depot-takes-the-word-of-an-offline-fellow.md) |
+|  | A record that a tablet deleted comes back | [N1061](bugs/N1061-tablet-delete-misses-after-accept-loss-without.md) |
+|  | Rules are not applied | [N916](bugs/N916-widening-train-forgets-its-rules.md) |
+|  | A mirror or a tablet gets 503 at a train | [N859](bugs/N859-lost-writes-never-reset-a-copy.md) |
+|  | A revoked key links again | [N951](bugs/N951-revoked-key-links-again-when-its-authority-is-put-back.md) |
 |  | A depot that was rolled back waits for its own writes | [N855](bugs/N855-image-of-a-roll-call-ends-the-wait-for-own-writes.md) |
 |  | A train waits for a depot that is running | [N850](bugs/N850-roll-call-waits-for-a-forgotten-disk.md) |
 |  | A train stays `restoring` with parked writes | [N852](bugs/N852-parcels-overtake-earlier-writes.md) |
@@ -26,6 +29,15 @@ This table leads from each entry of [the known issues](../docs/known-issues.md) 
 |  | Intact unsent writes stay hidden | [W14](bugs/W14-salvaged-write-overtakes-what-it-followed.md) |
 |  | Unsent writes never leave a train that lists no depot | [N72](bugs/N72-write-that-only-a-store-holds-never-leaves.md) |
 |  | A train refuses reads in a tunnel, and some absent records answer 503 | [W2](bugs/W2-one-bad-block-empties-a-train-in-a-tunnel.md) |
+|  | A conflicting counter or set has gone | [N905](bugs/N905-update-erases-a-conflicting-set.md) |
+|  | A replica does not start on a full disk | [N1100](bugs/N1100-new-log-needs-room-for-a-second-lineage.md) |
+| You used counters, sets or tablets | Edits at a replica of 0.5.0 erase unseen changes | [N955](bugs/N955-tablet-cancels-unseen-increments.md), [N959](bugs/N959-pull-removes-an-unseen-addition.md) |
+|  | A tablet removes a field, and it stays | [N1060](bugs/N1060-tablet-delete-outside-its-scope-removes-nothing.md) |
+|  | A conflicting count is too high or too low | [N864](bugs/N864-losing-reset-is-shown-without-increments.md) |
+|  | An append-only record's number changes | [N919](bugs/N919-increment-changes-an-append-only-record.md) |
+|  | A tablet's edits wait | [N969](bugs/N969-frozen-tab-stops-all-sending.md) |
+| You upgraded from 0.4.0 | A field has gone | [N997](bugs/N997-field-name-of-0.4.0-is-taken-for-a-part.md) |
+|  | A train's uploads stay unsent | [N995](bugs/N995-upload-stays-on-a-train-at-a-depot-of-0.4.0.md) |
 | The depots' disks filled up | Two full depots do not converge | [N110](bugs/N110-full-depots-never-converge.md), [N463](bugs/N463-full-depots-stall-half-way.md) |
 |  | A full depot sends snapshots slowly | [N626](bugs/N626-full-depot-cannot-refill-its-fellow.md) |
 | You gave trains scopes | A stranded train says `current` | [N823](bugs/N823-stranded-train-stops-saying-so.md) |
@@ -33,6 +45,8 @@ This table leads from each entry of [the known issues](../docs/known-issues.md) 
 |  | One snapshot follows another | [N94](bugs/N94-small-log-causes-one-snapshot-after-another.md) |
 |  | The train carries many of its neighbours' writes | [N246](bugs/N246-neighbours-single-writes-can-miss-the-minute.md) |
 | A client met a proxy or a limit | An export is incomplete | [N624](bugs/N624-half-an-export-passes-behind-two-proxies.md) |
+|  | A saved write gets no answer | [N998](bugs/N998-tls-half-close-loses-the-answer.md) |
+|  | A record cannot be deleted or imported | [N934](bugs/N934-record-with-many-counters-cannot-be-deleted.md), [N989](bugs/N989-export-with-a-large-set-cannot-be-imported.md) |
 |  | A write gets 413 | [C26](bugs/C26-batch-of-small-puts-is-refused-with-room.md) |
 | [The failure model](../docs/failure-model.md) | Damage destroys every copy of a write | [L29](bugs/L29-imported-salvage-undoes-a-later-write.md) |
 |  | A disk image is rolled back | [W16](bugs/W16-old-disk-answers-with-replaced-values.md) |

@@ -2,7 +2,7 @@
 <project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
          xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 http://maven.apache.org/xsd/maven-4.0.0.xsd">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>tideline</groupId><artifactId>tideline</artifactId><version>0.5.0</version></parent>
+  <parent><groupId>tideline</groupId><artifactId>tideline</artifactId><version>0.5.1</version></parent>
 
   <artifactId>tideline-log</artifactId>
   <description>The durable log: segments, index and truncation.</description>

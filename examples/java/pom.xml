@@ -9,7 +9,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
-    <tideline.version>0.5.0</tideline.version>
+    <tideline.version>0.5.1</tideline.version>
   </properties>
 
   <dependencies>

@@ -8,7 +8,9 @@ Each bug has one file, whose `Status` line decides its place below. A title says
 - [N341](N341-signatures-are-lost-with-the-outbox.md). A neighbour's writes lose their signatures with the carrier's outbox
 - [N632](N632-one-copy-of-a-train-answers-for-the-other.md). One copy of a train answers a roll call for the other
 - [N803](N803-empty-disk-refuses-updates.md). An empty disk refuses updates until its first link
-- [N856](N856-current-without-a-restarted-depots-write.md). A depot in a large fleet says current without a linked depot's old write
+- [N864](N864-losing-reset-is-shown-without-increments.md). The losing reset of a counter is shown without its increments
+- [N997](N997-field-name-of-0.4.0-is-taken-for-a-part.md). A field name of 0.4.0 is taken for a part of a set
+- [N1061](N1061-tablet-delete-misses-after-accept-loss-without.md). A tablet's delete removes nothing after `accept-loss --without`
 
 ## Partly fixed
 
@@ -29,6 +31,7 @@ Each bug has one file, whose `Status` line decides its place below. A title says
 - [N850](N850-roll-call-waits-for-a-forgotten-disk.md). A train's roll call waits for a depot's disk that only trains remember
 - [N852](N852-parcels-overtake-earlier-writes.md). A train's parcels overtake its earlier writes, and stay parked if its disk is lost
 - [N855](N855-image-of-a-roll-call-ends-the-wait-for-own-writes.md). A depot that is rolled back into a roll call stops waiting for its own writes
+- [N859](N859-lost-writes-never-reset-a-copy.md). A copy that has seen lost writes is never reset
 - [S1](S1-forged-snapshot-erases-unsent-writes.md). A forged empty snapshot erases every record in the fleet
 - [S16](S16-thiefs-delete-kills-later-writes.md). A thief's delete does away with an honest writer's later writes
 - [W2](W2-one-bad-block-empties-a-train-in-a-tunnel.md). One bad block empties a train in a tunnel
@@ -341,7 +344,126 @@ Each bug has one file, whose `Status` line decides its place below. A title says
 - [N851](N851-accept-loss-is-undone-beside-a-copy.md). `accept-loss` is undone at once beside a copy of the depot
 - [N853](N853-second-parcels-are-asked-for-only-once.md). A depot asks only once for a scoped train's second parcels
 - [N854](N854-joined-parcel-puts-a-clock-before-its-parent.md). A joined parcel puts a clock before its parent, and the link drops for ever
+- [N856](N856-current-without-a-restarted-depots-write.md). A depot in a large fleet says current without a linked depot's old write
+- [N857](N857-new-messages-under-an-old-link-version.md). Two new kinds of message and a new form of block went out under a released link version
+- [N858](N858-slow-database-is-never-filled.md). A mirror never fills a slow database
+- [N860](N860-counter-of-a-lost-clock-stops-a-depot.md). A blind reset of a counter whose clock is lost stops a depot
+- [N861](N861-watch-aborts-a-healthy-session.md). The mirror aborts every slow statement under `SET ROLE`
+- [N862](N862-variable-weakens-the-mirrors-tls.md). A variable weakens the TLS that the mirror's URL demands
+- [N863](N863-last-space-of-a-prefix-is-dropped.md). A prefix's last space is dropped in silence
 - [N870](N870-retried-upload-says-nothing-was-saved.md). A retried upload on a full disk says that nothing was saved
+- [N901](N901-busy-train-skips-writes.md). A busy train skips some of its writes, and new disks then stay restoring
+- [N902](N902-scoped-train-skips-a-write.md). A scoped train never hands over a write that it skipped
+- [N903](N903-counter-set-adds-after-a-resumed-snapshot.md). After a restart in a snapshot, setting a counter adds to it
+- [N904](N904-create-only-put-overwrites-a-record.md). A create-only put overwrites a record
+- [N905](N905-update-erases-a-conflicting-set.md). A new value erases a counter or a set that was a conflict
+- [N906](N906-resolve-erases-late-additions.md). `resolve` erases changes that arrived while the user chose
+- [N907](N907-write-outside-a-scope-is-hidden-by-an-older-one.md). A write outside a scope is hidden by an older one
+- [N908](N908-delete-by-tag-on-a-new-disk-is-undone.md). A restoring replica confirms a delete by tags, and the record returns
+- [N909](N909-named-delete-leaves-an-empty-record.md). A delete that names every tag leaves an empty record
+- [N910](N910-history-is-out-of-order-after-a-fast-clock.md). History is out of order after a fast clock
+- [N911](N911-longer-second-set-of-a-fork-erases-a-report.md). A fork's longer second set erases a value of the first
+- [N912](N912-destroyed-last-commit-vanishes-in-silence.md). A destroyed last commit vanishes in silence
+- [N913](N913-unsent-stays-0-after-a-retirement.md). unsent_writes stays 0 when the only other copy is retired
+- [N914](N914-handed-over-is-logged-by-a-replica-that-goes-on.md). A replica that goes on logs `handed over`
+- [N915](N915-pause-brings-back-a-replaced-value.md). After a pause, a scoped train's second put conflicts with its first
+- [N916](N916-widening-train-forgets-its-rules.md). A train that widens its scope forgets all rules
+- [N917](N917-bad-block-turns-the-rules-off.md). One bad block and a restart turn the rules off
+- [N918](N918-scoped-train-rewrites-an-append-only-record.md). A put outside the scope changes an append-only record
+- [N919](N919-increment-changes-an-append-only-record.md). An increment from a tunnel changes an append-only record
+- [N920](N920-restoring-replica-denies-a-file.md). A restoring replica answers 404 for files, users and roles
+- [N921](N921-half-a-pair-gets-a-partial-answer.md). A bound that cannot be decoded gets a part for the whole
+- [N922](N922-widened-train-refuses-queries-of-its-kept-ranges.md). A widened train refuses queries of the ranges that it kept
+- [N923](N923-no-widening-while-a-depot-is-down.md). A train never gets its new ranges while a depot is down
+- [N924](N924-current-without-relayed-writes.md). Far depots stay current without writes that a linked depot has had from a third
+- [N925](N925-returning-depot-never-asks.md). A returning depot refuses snapshots for the sake of a depot that it never asks
+- [N926](N926-returning-depot-idles-for-its-turn.md). A returning depot idles for its turn to graft
+- [N927](N927-no-snapshot-on-short-links.md). Depots on short links never begin a snapshot
+- [N928](N928-full-depot-starves-a-third-train.md). Two slow trains hold a full depot's only places for snapshots
+- [N929](N929-follower-never-tries-its-link.md). A follower never tries its own fast link
+- [N930](N930-scoped-trains-exhaust-the-heap.md). Returning scoped trains run their depot out of memory
+- [N931](N931-slow-downloads-crash-the-replica.md). Slow downloads crash the replica
+- [N932](N932-batch-that-resets-counters-crashes-the-replica.md). A batch that resets counters stops the replica
+- [N933](N933-change-to-users-stalls-a-replica.md). Any change to users stalls a replica that has wide users
+- [N934](N934-record-with-many-counters-cannot-be-deleted.md). A record with many counters cannot be deleted
+- [N935](N935-patch-of-large-sets-gets-500.md). A small patch of large sets gets 500
+- [N936](N936-large-scope-overflows-header-limits.md). A legal scope overflows the clients' limits on headers
+- [N937](N937-passing-read-error-makes-a-depot-call-its-only-copy-sent.md). A passing read error makes a depot call its only copy sent
+- [N938](N938-steps-for-a-stranded-train-drop-its-photos.md). The steps for a stranded train drop its photos
+- [N939](N939-flipped-bit-in-a-photos-hashes-loses-the-intact-photo.md). One bit in a photo's hashes loses the intact photo
+- [N940](N940-keyed-upload-from-a-pipe-saves-an-empty-file.md). A keyed upload from a pipe saves an empty file
+- [N941](N941-cut-backup-with-a-file-passes-for-whole.md). A cut backup with a file passes for whole
+- [N942](N942-passing-read-error-leaves-a-hole-in-a-backup.md). A passing read error leaves a hole in a backup
+- [N943](N943-passing-read-error-makes-a-sound-photo-gone.md). A passing read error makes a sound photo gone
+- [N944](N944-another-files-bytes-are-served-as-a-photo.md). Another file's bytes are served as a photo
+- [N945](N945-bad-sector-in-the-scope-file-stops-a-train.md). A bad sector in the file `scope` stops a train
+- [N946](N946-unreadable-folder-of-files-stops-a-replica.md). An unreadable folder of files stops a replica
+- [N947](N947-scoped-train-refuses-reads-after-damage-to-a-spent-segment.md). A scoped train refuses reads for a whole tunnel, though it has lost nothing
+- [N948](N948-train-with-a-full-cache-stops-prefetching.md). A train with a full cache stops prefetching
+- [N949](N949-user-cannot-take-a-photo-back-out-of-a-list.md). A user cannot take a photo back out of a list
+- [N950](N950-token-goes-in-the-clear-despite-ca.md). A token goes in the clear despite `--ca`
+- [N951](N951-revoked-key-links-again-when-its-authority-is-put-back.md). A revoked key links again when its authority is put back
+- [N952](N952-deliveries-call-another-users-key-saved.md). A user hears that an unsent key is saved, with another user's tag
+- [N953](N953-tablet-shows-a-withdrawn-range.md). A tablet goes on showing a range that was withdrawn
+- [N954](N954-tablet-delete-misses-during-a-catch-up.md). A tablet's delete removes nothing on a train that is catching up
+- [N955](N955-tablet-cancels-unseen-increments.md). A tablet cancels increments that it never saw
+- [N956](N956-edit-of-a-listed-record-erases-a-conflict.md). An edit of a listed record erases a conflict
+- [N957](N957-tablet-erases-a-value-that-it-hid.md). A tablet erases a value that its own edit hid
+- [N958](N958-tab-erases-another-tabs-edit.md). One tab erases another's edit unseen
+- [N959](N959-pull-removes-an-unseen-addition.md). A tablet's pull removes an addition that it never saw
+- [N960](N960-pull-overtakes-its-own-addition.md). A tablet's pull overtakes its own addition
+- [N961](N961-history-tags-pass-for-a-requests-own.md). After a lost answer, a tablet takes a history entry's tag for its own
+- [N962](N962-tablet-delete-misses-after-a-resync.md). A tablet's delete removes nothing after a resync
+- [N963](N963-tablet-delete-misses-after-a-release.md). A tablet's delete removes nothing after a release
+- [N964](N964-tablet-delete-leaves-members-of-a-set.md). A tablet's delete leaves members of a set
+- [N965](N965-tablet-cannot-delete-an-old-write.md). A tablet cannot delete what it wrote 2,000 edits ago
+- [N966](N966-tablet-says-saved-of-a-lost-edit.md). A tablet says `saved` of an edit that is lost
+- [N967](N967-on-depot-of-a-former-neighbours-write.md). on_depot is true of a former neighbour's write that no depot has
+- [N968](N968-tablet-shows-an-older-photo.md). A tablet shows an older photo than its record
+- [N969](N969-frozen-tab-stops-all-sending.md). A frozen tab stops all syncing and sending
+- [N970](N970-tablet-is-dead-after-its-storage-closes.md). A tab is dead after the browser closes its storage
+- [N971](N971-tablet-never-syncs-after-an-erase.md). A new copy never syncs while a tab has the erased one
+- [N972](N972-photo-sticks-on-a-record-with-many-tags.md). A photo sticks on a record with many tags
+- [N973](N973-large-file-stops-later-photos.md). One large file stops a tablet's later photos
+- [N974](N974-waiting-batch-holds-up-other-records.md). A waiting batch holds up other records
+- [N975](N975-tablet-stays-locked-with-a-good-token.md). A tablet stays locked with a good new token
+- [N976](N976-tablet-is-locked-out-after-a-rotation.md). A tablet is locked out after its token rotates
+- [N977](N977-one-edit-becomes-two-lines.md). One edit becomes two lines, which rules and limits refuse
+- [N978](N978-edit-with-a-photos-reference-is-refused.md). An edit that carries a photo's reference is refused
+- [N979](N979-valid-patch-is-refused-by-a-lagging-train.md). A valid patch is refused for good by a train that is behind
+- [N980](N980-retry-of-a-saved-write-is-called-refused.md). The retry of a saved write is called refused
+- [N981](N981-typed-ranges-are-misread.md). Ranges with a comma, or typed loosely, are misread in silence
+- [N982](N982-schema-judges-numbers-wrongly.md). A schema judges some numbers wrongly
+- [N983](N983-mirror-calls-old-rows-recent.md). The mirror succeeds with a cut-off depot's old rows
+- [N984](N984-replace-leaves-stale-tables.md). `--replace` leaves the old scope's rows
+- [N985](N985-mirror-hangs-after-a-silent-failover.md). The mirror hangs after a silent failover of its database
+- [N986](N986-mirror-exits-at-a-closed-database.md). A live mirror exits while its database takes no connections
+- [N987](N987-mirror-cannot-refill-a-renamed-table.md). The mirror cannot refill a table that was renamed
+- [N988](N988-undo-restores-nothing-under-a-schema.md). One invalid record stops "Undoing a mistake"
+- [N989](N989-export-with-a-large-set-cannot-be-imported.md). An export with a large merged set cannot be imported
+- [N990](N990-undo-brings-records-back-without-their-photos.md). "Undoing a mistake" brings records back without their photos
+- [N991](N991-import-on-a-scoped-train-replaces-nothing.md). An import on a scoped train succeeds, and replaces nothing outside the scope
+- [N992](N992-import-stops-at-the-wrong-place.md). An import under a schema stops 2,000 lines early, and names no line
+- [N993](N993-csv-with-a-bad-row-is-half-imported.md). A CSV file with a row that breaks the schema is half imported
+- [N994](N994-train-of-0.4.0-loops-after-a-history-is-erased.md). A train of 0.4.0 loops on a bad block after a history is erased
+- [N995](N995-upload-stays-on-a-train-at-a-depot-of-0.4.0.md). An upload stays on a train whose depot runs 0.4.0
+- [N996](N996-backup-command-of-0.4.0-fails-after-an-upload.md). The backup command of 0.4.0 fails after the first upload
+- [N998](N998-tls-half-close-loses-the-answer.md). A TLS half-close loses the answer
+- [N999](N999-mirror-ignores-pgsslmode.md). The mirror ignores `PGSSLMODE`
+- [N1000](N1000-one-refused-request-slows-its-group.md). One refused request gives every request of its group a commit of its own
+- [N1001](N1001-sound-train-is-called-stranded.md). A sound scoped train is called stranded, and a full train's snapshot displaces a depot's delta
+- [N1020](N1020-empty-each-is-missing-from-the-feed.md). An `$addToSet` with an empty `$each` is missing from the feed and the history
+- [N1021](N1021-narrower-scope-keeps-its-disk.md). A narrower scope keeps the dropped ranges on disk
+- [N1040](N1040-history-gives-a-split-write-the-wrong-tag.md). The history gives a write that was split the wrong tag
+- [N1041](N1041-put-over-a-conflicting-counter-escapes-its-schema.md). A put over a conflicting counter escapes its schema
+- [N1042](N1042-widening-on-a-full-disk-stops-a-train.md). Widening a scope on a full disk stops a train for good
+- [N1060](N1060-tablet-delete-outside-its-scope-removes-nothing.md). A tablet's delete outside its scope removes nothing
+- [N1080](N1080-seeded-train-holds-a-depots-files-as-unsent.md). A seeded train holds a depot's files as unsent
+- [N1081](N1081-backups-omit-the-notes-of-imports.md). Backups omit the notes of imports
+- [N1082](N1082-salvage-prints-deletes-for-records-outside-the-scope.md). Salvage prints deletes for records outside the scope
+- [N1083](N1083-typescript-file-has-size-0-behind-gzip.md). A file has size 0 behind a proxy that compresses
+- [N1084](N1084-java-parallel-export-is-called-cut-short.md). A parallel export is called cut short
+- [N1100](N1100-new-log-needs-room-for-a-second-lineage.md). A new log needs room for a second lineage
 - [S2](S2-one-stamp-stops-all-writes-for-ever.md). One forged stamp makes every write in the fleet fail with 500, for ever
 - [S3](S3-made-up-clocks-end-all-links-for-ever.md). 2.5 MB of made-up clocks end all linking, for ever
 - [S4](S4-stranger-multicast-dns-kills-a-train.md). A stranger's multicast DNS kills every train with `--neighbour auto`
