@@ -30,6 +30,7 @@ This table leads from each entry of [the known issues](../docs/known-issues.md) 
 |  | Unsent writes never leave a train that lists no depot | [N72](bugs/N72-write-that-only-a-store-holds-never-leaves.md) |
 |  | A train refuses reads in a tunnel, and some absent records answer 503 | [W2](bugs/W2-one-bad-block-empties-a-train-in-a-tunnel.md) |
 |  | A conflicting counter or set has gone | [N905](bugs/N905-update-erases-a-conflicting-set.md) |
+|  | A scoped train refuses reads after a crash | [N866](bugs/N866-young-store-and-bad-scope-file-empty-a-train.md) |
 |  | A replica does not start on a full disk | [N1100](bugs/N1100-new-log-needs-room-for-a-second-lineage.md) |
 | You used counters, sets or tablets | Edits at a replica of 0.5.0 erase unseen changes | [N955](bugs/N955-tablet-cancels-unseen-increments.md), [N959](bugs/N959-pull-removes-an-unseen-addition.md) |
 |  | A tablet removes a field, and it stays | [N1060](bugs/N1060-tablet-delete-outside-its-scope-removes-nothing.md) |

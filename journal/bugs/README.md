@@ -9,6 +9,7 @@ Each bug has one file, whose `Status` line decides its place below. A title says
 - [N632](N632-one-copy-of-a-train-answers-for-the-other.md). One copy of a train answers a roll call for the other
 - [N803](N803-empty-disk-refuses-updates.md). An empty disk refuses updates until its first link
 - [N864](N864-losing-reset-is-shown-without-increments.md). The losing reset of a counter is shown without its increments
+- [N866](N866-young-store-and-bad-scope-file-empty-a-train.md). A crash and a damaged file `scope` empty a young train
 - [N997](N997-field-name-of-0.4.0-is-taken-for-a-part.md). A field name of 0.4.0 is taken for a part of a set
 - [N1061](N1061-tablet-delete-misses-after-accept-loss-without.md). A tablet's delete removes nothing after `accept-loss --without`
 
@@ -351,6 +352,7 @@ Each bug has one file, whose `Status` line decides its place below. A title says
 - [N861](N861-watch-aborts-a-healthy-session.md). The mirror aborts every slow statement under `SET ROLE`
 - [N862](N862-variable-weakens-the-mirrors-tls.md). A variable weakens the TLS that the mirror's URL demands
 - [N863](N863-last-space-of-a-prefix-is-dropped.md). A prefix's last space is dropped in silence
+- [N865](N865-old-trains-write-outside-its-scope-is-hidden.md). N907 came back on any train that was older than its log
 - [N870](N870-retried-upload-says-nothing-was-saved.md). A retried upload on a full disk says that nothing was saved
 - [N901](N901-busy-train-skips-writes.md). A busy train skips some of its writes, and new disks then stay restoring
 - [N902](N902-scoped-train-skips-a-write.md). A scoped train never hands over a write that it skipped

@@ -53,12 +53,12 @@ public final class FarStampSurvey {
         env.runRetryable(Lane.BULK, "listing stamps from far ahead", () -> step(now, maySave), _ -> isWorking = false);
     }
 
-    /** With the log, unless that no longer reaches back far enough. Blocks on the disk. */
+    /** With the log, even while the store is being read through. Blocks on the disk. */
     synchronized void catchUp() {
         var now = new WallTime(env.loop().wallMillis());
         ClockMap newest = env.newest();
         boolean advances = now.isFarBehind(env.outbox().highestStamp());
-        while (advances && !isScanning && !env.causalContext(stamps.writes()).covers(newest)) {
+        while (advances && !env.causalContext(stamps.writes()).covers(newest)) {
             ClockMap before = stamps.writes();
             follow(now);
             advances = !stamps.writes().equals(before);
@@ -88,7 +88,9 @@ public final class FarStampSurvey {
         LogExtent extent = env.log().extent();
         CausalContext known = env.causalContext(stamps.writes());
         if (!known.covers(extent.oldest())) {
-            stamps = new FarStamps(env.store().applied());
+            // Only the log has a scoped train's writes outside its scope.
+            stamps =
+                    new FarStamps(env.isScoped() ? extent.oldest() : env.store().applied());
             scannedKey = null;
             isScanning = true;
         } else if (!known.covers(extent.newest())

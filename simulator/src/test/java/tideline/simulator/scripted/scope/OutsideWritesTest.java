@@ -39,6 +39,17 @@ class OutsideWritesTest extends Script {
     }
 
     @RepeatedTest(SEEDS)
+    void andSoItDoesOnATrainThatIsOlderThanItsLog() {
+        keepWriting(depot);
+        fleet.runFor(BEYOND_RETENTION);
+        keepWriting();
+        fleet.converge();
+        fleet.network().isolate(train);
+        writeUnderFastClock(train);
+        assertTheLaterWriteWinsInBothRecords();
+    }
+
+    @RepeatedTest(SEEDS)
     void aWriteOutranksTheTrainsOwnFromBeforeARestart() {
         fleet.network().isolate(train);
         writeUnderFastClock(train);
