@@ -2,7 +2,7 @@
 
 ## The last sweeps
 
-These are the fresh seeds that models ran from df9984c0 on, with the number that failed in brackets.
+[The seeds that ran on the fixes since 0.5.0](fixes-since-0.5.0.md#seeds-that-failed) have their own page. These are the fresh seeds that models ran from df9984c0 on, with the number that failed in brackets.
 
 | commit | plain | `--revocations` | `--damage` | `--counters` | `--files` | `--scopes` | `--scopes --damage` | other |
 |---|---|---|---|---|---|---|---|---|
