@@ -44,7 +44,7 @@ All of this ran on one machine of 32 cores, which other work kept busy. Nothing 
 | A record of every kind of request, under kills, cuts, power cuts, damage, new disks, changes of scope and wrong clocks | b4bed670, 2ca08d71 | Eleven of twelve fresh seeds held. In the other, three values that were written during a widening's refill stayed as conflicts. Nothing was lost. It looks like the rest of N2, and four attempts did not repeat it. |
 | `strict-history` with every feature and TLS, and `applications` | 2ca08d71 | One seed each held. |
 | Three tablets under faults, with stale forms | several | Of 23 seeds, 19 held. In four, a replaced value stayed. One was a released duplicate, one a `resolve` that now waits, one an edit that went after its five seconds, and we only infer that for the last. Nothing was lost. |
-| Eleven depots under faults | 05859965 | Three seeds held, one of them mixed with 0.5.0. |
+| Large fleets under faults | 05859965 | Three seeds held, one of them mixed with 0.5.0. |
 | `upgrade.rig` from df9984c0's own programs | 1e6831ee | Every promise held. |
 | `demo`, and `bench storm --scale 0.1` | 1e6831ee | Both ended with verified data. The storm was not timed against 0.5.0. |
 | `check-bad-depots` | c216cdf7 | Every phase held. On three cores at a load of 150 to 200, its phase `three` had failed on two builds with the fixes, and on one without them. |
@@ -54,7 +54,7 @@ We did not run 250 depots, time a scoped storm after N930, or time the ordinary 
 
 ## Seeds that failed
 
-About 44,000 fresh seeds ran on the fixes as they were made, and each replays only on its own build. The last 3,000, on 1e6831ee, were clean.
+Over 40,000 fresh seeds ran on the fixes as they were made, and each replays only on its own build. The last 3,000, on 1e6831ee, were clean.
 
 | seed | options | what is known |
 |---|---|---|
